@@ -7,6 +7,12 @@
   <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Changes a live database's schema and moves it to another site.</description>
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0.txt</url>
+    </license>
+  </licenses>
 
   <modules>
     <module>core</module>
@@ -35,12 +41,15 @@
     <module>examples/apps</module>
     <module>testing/ycsb</module>
     <module>testing/spring-boot</module>
+    <module>testing/orm-apps</module>
     <module>cli</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- The time of every file in a jar or an archive, so that a build is reproducible. -->
+    <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <test.jvm.options/>
     <it.thread.strategy>dynamic</it.thread.strategy>
     <it.thread.count>1</it.thread.count>
@@ -241,6 +250,7 @@
         <maven.source.skip>true</maven.source.skip>
         <maven.javadoc.skip>true</maven.javadoc.skip>
         <assembly.skipAssembly>true</assembly.skipAssembly>
+        <license.skipAddThirdParty>true</license.skipAddThirdParty>
         <mdep.skip>true</mdep.skip>
         <spotless.check.skip>true</spotless.check.skip>
       </properties>

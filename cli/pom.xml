@@ -51,7 +51,7 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
-    <!-- Integration tests run the scripts of these two modules, so they must be built first. -->
+    <!-- Integration tests run the programs of these three modules, so they must be built first. -->
     <dependency>
       <groupId>io.twoshape</groupId>
       <artifactId>twoshape-example-apps</artifactId>
@@ -63,6 +63,19 @@
       <artifactId>twoshape-ycsb</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-orm-apps</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.twoshape</groupId>
@@ -165,6 +178,26 @@
       </activation>
       <build>
         <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>license-maven-plugin</artifactId>
+            <version>2.7.1</version>
+            <executions>
+              <execution>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>add-third-party</goal>
+                </goals>
+                <configuration>
+                  <excludedGroups>io\.twoshape</excludedGroups>
+                  <excludedScopes>test,provided</excludedScopes>
+                  <failOnMissing>true</failOnMissing>
+                  <fileTemplate>${project.basedir}/src/assembly/third-party.ftl</fileTemplate>
+                  <outputDirectory>${project.build.directory}</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
             <version>3.8.0</version>

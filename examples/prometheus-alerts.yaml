@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named "twoshape". See docs/monitoring.md.
+# Alert rules for a scrape job named "twoshape". See docs/reference/monitoring.md.
 groups:
   - name: twoshape-availability
     rules:

@@ -1,4 +1,4 @@
-# Input of `twoshape cluster init`; see docs/deployment.md.
+# Input of `twoshape cluster init`; see docs/row-store/deployment.md.
 # Each mention of a host is one node, and {1..3} is a range of hosts.
 shards: 64
 replication_factor: 3

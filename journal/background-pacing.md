@@ -88,7 +88,7 @@ Backfill progress is now the mean over a shard's replicas, since the leaders alo
 The first rate assumed that rewrites run beside the copy. A node with one large shard then copied at 12 MB/s with nothing else to do, and its migration took 148 s instead of 110 s.
 A copy now gets the whole share when no step runs.
 
-Background work still costs about 19 µs per row, so **that did not fall**: [companion files](../docs/storage-engine.md#column-group-files) added work meanwhile.
+Background work still costs about 19 µs per row, so **that did not fall**: [companion files](../docs/internals/storage-engine.md#column-group-files) added work meanwhile.
 A quarter of the standby's copy time is the first touch of page-cache memory, which this virtual machine returns to its host when it is free.
 Not built: relaying run files unchanged, which would send replaced rows and indexes over the link, and hashing during the rewrite, which would not read back what was stored.
 

@@ -11,3 +11,5 @@
 **Tests:** `VoterMoveFaultTest.targetThatIsLostDuringTheSealLeavesTheSourceInControlByDefault` and `oldSiteCanBeLostAsSoonAsTheCutoverCommandHasSucceeded`.
 
 **Cost:** one link round trip of pause. That entry measured a median of 65 against 34 ms in the simulator at a 30 ms link; it was not measured again. The change of leader after the cutover also restarts `switch-interval`, so a prompt rollback starts later by the duration of the move.
+
+**Later:** [delegation](delegated-decision.md) replaced both the voters' move before the seal and this default.

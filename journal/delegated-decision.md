@@ -1,6 +1,6 @@
-# Delegating a cutover's decision to the target: the model
+# Delegating a cutover's decision to the target
 
-**Status:** modelled, not built.
+**Status:** built, and the default on the row store. The first sections describe the model as it was before the implementation.
 
 **Problem.** With the voters at the source, a cutover takes two link round trips. `--decide-at target` takes one, but moves the control voters first, so a target that is lost
 during a cutover takes the control log with it ([decision-at-source.md](decision-at-source.md)).
@@ -59,3 +59,65 @@ b is the stream's backlog, so the source must keep deciding while the stream lag
 ## Not modelled
 
 Elections and membership changes inside a group, clients, the voters' move after the cutover, and promotion. The simulator must cover those once the protocol is built.
+
+## The implementation
+
+It follows the model, with these choices.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What does the delegation's entry hold? | The seal itself, which the control nodes do not publish. Commands already wait during a seal, and any later epoch ends the delegation, so recovery and promotion needed no new state. | A new state between N and the seal, which every command and gate would have to know |
+| Who orders the seal? | The decider, after it has committed it. That proves the link in both directions and the decider's quorum before any write pauses. | The control log. The pause is the same, but the harmful window would begin at the preflight, and so double (reasoned) |
+| How long does the group live? | For one seal, as a new incarnation of one group id. It is founded while the gates open. | A permanent group per site, which needs a bootstrap in upgraded clusters, and membership changes |
+| Who may found it? | Only processes whose nonces are in the control log's entry. Any later process recovers from its peers. | Any node with an empty log: `DelegationDefectTest` shows that it then forgets a handover |
+| What is a refusal? | The shard logs the abort directly after N. The target can then never have the seal, so that entry decides. The model now has this form, in 92,152 states. | A flag in the shard's state, and so a change of its format |
+| Who asks for a refusal? | The control leader, by itself after the drain timeout. | Only `cluster recover-control`, which would block all commands during every link cut |
+| A target with one control node | The source decides, because a sole voter cannot notice an old disk. | |
+
+The move of the voters before the seal is removed; a7dbf475 is the last commit that has it. A goal that an earlier release stored in mid-move still decodes, and its voters return to the primary.
+
+**Wrong guesses,** all found by running every schedule test with delegation as the default:
+
+- The decider had its own drain timeout. It cannot tell a slow source from a stalled drain, so a rollback from disks with fsyncs of 600 ms lost its first attempt.
+  Its abort is useless without the link anyway. So the control leader times the seal, and the decider aborts by itself only while that leader is silent.
+- The control leader then extended the timeout for up to 15 s when the seal had never arrived, since the source looked slow. It now extends only while the decider reports the seal.
+- The control nodes went from N to N+2, so they sent every table again: 616 KB in a test that allows 51 KB.
+- A client without a direct route resumed 399-614 ms after a link healed, against 326-539 when the source decides. One shard's search used the probes of all nodes, and the next came 250 ms later.
+  The client now confirms each relay at once.
+
+## Faults
+
+`DelegationScheduleTest` has eight steps. At each, it cuts the link, or stops a site or either group. At each, it also kills, freezes or isolates both leaders, or gives them old or empty disks, and no write then takes 1 s.
+`DelegationDefectTest` plants eight defects, and an invariant catches each. Seeds 1000 to 1599 delegated 868 seals without a violation. Three of them timed out in the simulator's own script, after a refused promotion.
+
+With idle shards and a 30 ms link, a cut leaves no writable site for 18 ms (16-32 ms after the decider's seal), against 16 ms when the source decides (34-48 ms after the seal). The cuts were 2 ms apart.
+At the full load, the timelines put a median of 23-28 ms between the last shard's seal and the last drain, so the window is longer there. A backlog above a quarter of the lag gate's limit makes the source decide.
+
+**The cost.** A source that decides reopens by itself if the target is lost before the drain proofs leave it. After a delegated seal it needs `cluster promote`.
+Either way the target's loss needs a promotion from some moment on; delegation moves that moment forward by about one round trip. It also makes the target's control majority, and not the source's, the one that a seal needs.
+
+## Timing
+
+`dovetail-local` at the full load on 32 cores at 2c56d689, with 3 million rows, 41 s of warm-up and 25 cutovers. A one-line patch of the bench changed `--decide-at` after every second cutover, so both variants share each run.
+No run had a violation or an aborted seal. Write pauses in ms, in order:
+
+| Run | Direction | The target decides | The source decides | Control windows, median / worst |
+| --- | --- | --- | --- | --- |
+| 1, disk | To B | 191, 74, 71, 113, 74, 91, 59 | 102, 98, 90, 99, 92, 97 | 76 / 107 |
+| | To A | 167, 85, 68, 64, 72, 71 | 115, 105, 118, 105, 98, 124 | |
+| 2, tmpfs | To B | 76, 70, 54, 65, 65, 55, 62 | 96, 90, 86, 88, 88, 93 | 50 / 54 |
+| | To A | 71, 59, 78, 75, 62, 65 | 97, 89, 87, 102, 92, 92 | |
+| 3, disk | To B | 150, (90), 103, 81, 83, 83, 58 | 111, 90, 83, 96, 125, 125 | 90 / 121 |
+| | To A | 99, 86, 124, 63, 107, 56 | 97, 127, 107, 106, 91, 101 | |
+
+The pause in parentheses fell back to the source. The first cutover in each direction was always delegated, so its 150-191 ms on disk have no counterpart in these runs.
+
+The medians are 74, 65 and 85 ms against 101, 91 and 104, so delegation became the default. Without the first cutover in each direction, the worst are 113, 78 and 124 against 124, 102 and 127.
+
+| Target | Result |
+| --- | --- |
+| The median is at most 10 ms above the control windows' | Met on disk. Missed on tmpfs, where it is 15 ms above |
+| The worst is at most 15 ms above the worst control window | Missed on disk, by 69 and 14 ms, through the first cutover in a direction |
+| The worst is at most 60 ms on tmpfs | Missed: 78 ms. The control windows alone reach 54 |
+
+No link crossing is left to remove. On tmpfs, the last target shard reports its opening 15-29 ms after the last drain. The burst of deferred requests is the likely cause, but it was not profiled.

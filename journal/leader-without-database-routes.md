@@ -4,12 +4,12 @@
 
 **Decision.** `AccessMonitor` moves leadership, on demand. Terms already fence the former leader, so a wrong move costs only time.
 
-1. The leader starts a round when a database has had no status, or a primary has lacked the current epoch, for 500 ms. It opens a new connection itself, so a lock wait or a stale socket moves nothing.
+1. The leader starts a round when a database has had no status, or a primary or a sealed source's target has lacked the current epoch, for 500 ms ([now 300 ms without progress](postgres-pause-profile.md#many-shards)). It opens a new connection itself, so a lock wait or a stale socket moves nothing.
 2. If that fails, it asks the other nodes to try the same databases. A voter that reaches one of them probes all databases, and offers the result.
 3. The leader probes again, and transfers if the offer is still strictly better: fewer unreachable primaries, then fewer in all.
 
 **Why it does not flap.** The order is strict, so fixed faults allow no cycle. The second probe excludes a database that restarted between the leader's probe and the voter's. If leading itself makes probes fail, as under overload, a cooldown of 30 s allows each voter one transfer in that time.
-All three probes have the same timeout. It doubles from 1 s to 4 s, so that a slow link is eventually measured, and a dead database is probed rarely.
+All three probes have the same timeout. It doubles from 400 ms to 4 s, so that a slow link is eventually measured, and a dead database is probed rarely.
 
 **Rejected, by reasoning.**
 

@@ -8,3 +8,5 @@ The source cannot take over: the target may have acknowledged writes before it s
 Overload that begins earlier is handled: `saturation` and `mirror` hold the seal back, and the drain timeout aborts it. Neither can see a stall that begins after the decision.
 
 **Test.** `AvailabilityLimitsScheduleTest.stallOfTheTargetAtTheDecisionKeepsTheBound` is expected to fail.
+
+**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `stallOfTheTargetAtTheDecisionOnlyDelaysAWrite` checks that the write completes after the stall.

@@ -31,4 +31,5 @@ build 117 s, unit tests 450 s, PostgreSQL 404 s, guards 473 s. The cluster suite
 Blaming the other builds was a wrong guess: the certificate's test failed again with only the suites running. It waited 20 s for its first message and took 30 s, so its set-up had outlasted the certificate.
 It now makes one TLS connection before the lifetime starts, and the cluster suite waits for the unit tests.
 
-`--quick` took 266 s at a load average of 40, of which 232 s were the unit tests, which Maven runs in the order of the modules' dependencies. It has not been timed on an idle machine.
+`--quick` took 266 s at a load average of 40, of which 232 s were the unit tests, which Maven runs in the order of the modules' dependencies. On an idle machine it took 168 s.
+The whole of `.ci/run` then took 671 s: build 60, unit tests 107, PostgreSQL 218 and clusters 401.

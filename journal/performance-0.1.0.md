@@ -27,7 +27,7 @@ its speed targets at that load. Each figure is the worst of three runs, unless n
 
 Figures come from `./twoshape bench` with default settings: fsync on, three replicas at each site, verification and the reverse
 stream on, and every answer checked. Load is open-loop and timed from the intended send, retries included. The *write pause* of a switch is the
-slowest write that overlaps it. *Migration time* runs from expand to cutover, plus contract and purge. [Scenarios](../docs/scenarios.md) describes
+slowest write that overlaps it. *Migration time* runs from expand to cutover, plus contract and purge. [Scenarios](../docs/reference/scenarios.md) describes
 the workloads. A shard's lag counts once its first copy, and the changes made during that copy, have arrived. Each table names the commit that it was measured at.
 For these figures, the generator ran a garbage collection that was nearly due before it asked for a switch, which it no longer does: that collection stops all 400 app servers at once.
 

@@ -20,4 +20,14 @@ With `min_pool_size`, two runs of six cutovers had 17 and 35 errors. In PgBounce
 The router sends `RESUME` two commands after `RELOAD`. A design that reloads early in the pause would widen this window.
 A login that outlasts the 150 ms is still interrupted (`loginThatOutlastsTheWaitFailsNoQueryAfterThePause`, an expected failure).
 
+**Later: both were closed,** with the [second tier](postgres-two-tiers.md).
+
+- The router sends `RELOAD` and every `RESUME` in one packet. PgBouncer handles a packet's commands in one turn of its event loop, so no client falls between them.
+  pgJDBC flushes after each simple query, so `QueryStream` writes to its stream. With separate packets, `clientsThatLogInDuringSwitchesFailNoQuery` fails; with one, it passes.
+  The price is that a failed `RELOAD` resumes the pool for one console round trip, before the router pauses it again.
+- The router no longer pauses a pool that has a login in progress. It withholds its acknowledgement instead, and the seal aborts if the login takes too long.
+- The shards of a cutover share one `RELOAD` if they open within 50 ms, so with TLS one shard's switch no longer interrupts another's login.
+
+A pool with no server connection can still start a login between the router's last check and its `PAUSE`, because the limit of 1 is not reached. So can a cancel request. Both were read in the source, and not seen.
+
 **Tests.** `PoolerIT.loginInProgressAtThePauseFailsNoQueryAfterIt` and `poolMinimumStartsNoLoginInAPauseAndReturnsAfterIt` hold the first login at the target, so the error is deterministic.

@@ -110,3 +110,18 @@ Its trigger splits at commas, which no plan describes, so its history leaves the
 `PostgresSmokeIT` failed once with "invalid row accepted": a patch of `unit` was stored beside unparsed text, 0.8 s after `migrate cleanup`. Cleanup had dropped the split's constraint, as it must for the schema to equal an offline change,
 and the simulated application relied on it. Only half a second of load follows cleanup, so most runs passed. The benchmark now adds the constraint that the manual recommends, just before cleanup.
 Adding it earlier, or a condition to the patch, would hide a failure of the driver's own check. Whether cleanup should keep the constraint under an ordinary name is open: it protects a value, but an offline change has none.
+
+## The first run at full size
+
+`postgres-local` at 2893a8c2, 10 million rows, PgBouncer 1.18, ran to a failing report. The machine was quiet for its first three minutes.
+
+| Figure | Result |
+| --- | --- |
+| Baseline write p50 and p99 | 1.4 and 3.2 ms, with 6.2 cores in the servers, 2.2 in PgBouncer and 3.3 in the generator |
+| Conversion | About 10,000 rows/s per shard |
+| After expand | Every pool filled, and each PgBouncer stayed near 4,600 transactions/s of the 4,840 offered. The backlog grew until requests timed out after 60 s: 667,860 failed |
+| Dual-shape | Never reached. Transactions then took 140 ms, so `table-lock` stayed closed until the run was cancelled after 555 s |
+| P1 and P2 | Passed, over 11.3 million operations and 10.6 million audited rows |
+
+One shard alone did not collapse. The likely cause is that one PgBouncer thread has no headroom at this rate; that was not proven.
+PgBouncer 1.18 also sends `SET DateStyle='ISO'` before each of pgJDBC's transactions, because the server reports `ISO, MDY`.

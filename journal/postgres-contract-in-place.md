@@ -52,6 +52,11 @@ view of release 0.3.0 refused that statement. The issue is open, with an expecte
 | Of a type without comparisons, such as `point` | Fails | A plain `SELECT address` returns null, so the commonest straggler would get a wrong answer in place of an error |
 | Virtual, with an expression that always fails | Fails | It needs version 18. It also fails `SELECT *` and every whole-row reference, so each report and function that uses one would fail until cleanup |
 
+No third kind of column can exist. The parser looks an unqualified name up in the inner table and then in each outer one, so only a column of that name stops the search.
+It expands `*` to every column that is not dropped, and the planner cannot tell such a reference from a written one. So whatever fails `SELECT address` in the table also fails `SELECT *`:
+a column privilege, a failing expression or a failing output function. Only the statement's text differs, and matching it is what this design removed.
+The statement therefore behaves as it does after any `DROP COLUMN`, and as it must after cleanup. The protection is the `shape-quiet` gate, which counts it if it runs in the quiet period.
+
 ## Defaults between contract and cleanup
 
 The same test found a wrong value here. An update takes a default only from the view, so `SET column = DEFAULT` stored null for a default that the table got

@@ -15,3 +15,5 @@
 **Rejected.** Ending a stream's exemption at the standby would stop the stream again at each such row, and each stop repeats the verification.
 
 **Cost.** The stream waits for the standby's scan, and the primary's writers for one of at most 4 MB.
+
+**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `MoveExpressionsIT` checks that both checks get their definitions back.

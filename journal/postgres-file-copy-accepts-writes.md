@@ -15,3 +15,5 @@ A write waits up to 2 s for that, so that an ordinary restart causes no further 
 A primary that restarts during a move while no control leader reaches it refuses writes, until one does or the operator runs the error's `DELETE`. An earlier decision rejected the fix for this cost.
 
 **Open.** Such a copy, like any outdated replica, still serves reads (`MoveKnownIssuesIT.fileCopyFromBeforeTheSealRefusesReads`). It has the primary's grants, PostgreSQL has no trigger on reads, and a login trigger needs a superuser.
+
+**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

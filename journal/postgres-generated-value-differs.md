@@ -15,3 +15,5 @@ If the standby has no equal one, it invalidates the table's verification in the 
 
 **Cost,** for such tables only, on a busy machine. An insert of 100,000 small rows took 2.9-3.9 s instead of 0.29-0.34 s in three runs each, and the stream applied about 9,000 of them per second.
 Each row leaves about 120 bytes in `twoshape.row_hashes` until a vacuum. A difference after a cutover holds its rollback until it is repaired.
+
+**Cost.** The trigger adds about 30 µs per row at the primary, and limits the stream to about 10,000 such rows per second.

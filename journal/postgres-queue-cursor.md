@@ -24,3 +24,7 @@
 The cost per row no longer grows. The longest delays are probably the queue's `VACUUM`, which still reads the dead entries. It now takes at most a tenth of the job's time.
 
 **Cost.** An idle shard polls less often. The interval grows from 10 ms to 200 ms within 5 s of the last entry, so the first write after a silence waits longer for its split.
+
+**Batches.** At 470 rows/s, polls every 10 ms took 1,300 µs of server CPU per row, and polls every 100 ms took 228 µs with a delay of 118 ms. Polls are now 50 ms apart, their statements keep one plan, and the table's foreign keys are not read for each batch. The vacuum has a session of its own, and at most 1% of the time. [The measurements](postgres-bulk-measurements.md) have the result. The cost is that a new-shape patch meets unsplit text more often, and must then retry.
+
+**Open transactions.** The benchmark showed polls of up to 4 s while one transaction held millions of uncommitted entries. Each poll visited them all. A transaction's range is now read only once it has ended, and the cursor returns to a large one.

@@ -83,7 +83,9 @@ Tests as a user, and one of our own on a busy machine, found three ways to lose 
 | An attempt with one more transform reverted an old-shape update | One layout id covered all hashes | Each hash has a label of its own columns, in place of the layout id |
 
 Scanning before every discard would need no record, but would hash each row of a table that nobody has bypassed. The scan of a running migration does not delete the record, which avoids a race with the next bypass, and costs one needless scan after a rollback.
-The record is not replicated, so it does not follow a cutover.
+The record was not replicated at first. A bypass at the new site, a cutover back and a rollback then led to a discard without a scan, which dropped the write (`MoveBypassIT`).
+The record is now in the stream. A bypass that no controller has seen yet passes no seal, because it changes the catalog.
+That test found a second cause: the controller called `record_bypass(...) AND false`, which the planner reduces to `false`. So only a change of phase recorded a bypass.
 
 ## A function that copies by position cannot be made to fail
 

@@ -19,3 +19,5 @@ A further independent test found the early lock in 1 of 1,500 random transaction
 That transaction blocks each seal until it ends (`triggerThatDefersConstraintsDoesNotBlockASeal`). No fix was tried: the probe cannot tell the two apart, and a commit without the lock would be worse.
 
 **Cost.** A commit in a procedure, or in a query with that word, inserts a second marker.
+
+**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

@@ -9,3 +9,6 @@
 **Fix.** Those batches use `set_config`.
 
 **Test.** `MoveStreamIT.streamingLogsNoWarningAtTheStandby`.
+
+**A second case.** During a copy, the standby's log got about 30 errors a second: "a batch of term 1 and epoch 3 is not current". The standby had received the epoch's row, so the driver tried to repair its table's triggers.
+But a standby confirms no epoch until its copy is complete, and a stale batch is retried after 20 ms. Those steps now wait for the confirmation (`StandbyLogIT`).

@@ -9,3 +9,5 @@
 **Failed attempts,** on version 18. With `passfile` it answered `Non-superusers must provide a password in the connection string`, and `password_required = false` is for superusers only.
 
 **Test.** `MoveKnownIssuesIT.noSubscriptionStoresAPassword` is expected to fail.
+
+**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

@@ -12,3 +12,5 @@ Writes alone could carry the app server's name in the log, but the totals would 
 **What was changed.** `migrate clients` presented its list as complete, and the dashboard said that no app server uses the old shape. The command now says that its counts are lower bounds (`MigrationIT`), and the dashboard that none is known to.
 
 **Tests.** `StatusScheduleTest.readJustBeforeACrashIsCounted` and `writeJustBeforeACrashIsCounted` are expected to fail.
+
+**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

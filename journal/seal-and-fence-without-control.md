@@ -11,3 +11,5 @@
 The control log's replication is what makes this take two failures. The fence is set only once contract's other gates are open or a loss is about to be refused, and it delays no other write.
 
 **Tests.** `AvailabilityLimitsScheduleTest.sealEndsWithoutAControlMajority` and `ProblemRowsTest.lossyWriteIsAnsweredIfTheControlLogStopsBehindTheFence` are expected to fail.
+
+**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `lossOfTheControlMajorityDuringASealOnlyDelaysAWrite` and `fenceDefersALossyWriteWhileTheControlLogIsStopped` check that the write waits.

@@ -18,3 +18,5 @@ Before it, the write is evaluated under the epoch that it carries, and each row 
 One that precedes contract is stored in both shapes, behind the loss fence, and the purge starts only once contract is active. The one step at which two shards must not differ, the change of site, does stop all shards first.
 
 **Test.** `PendingEpochScheduleTest` forces the schedule, and is expected to fail. `ContractScheduleTest` covers the purge.
+
+**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

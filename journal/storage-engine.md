@@ -17,7 +17,7 @@ All figures are CPU µs per 360-byte row. They are from 10 overloaded cores and 
 | PlainTable, memory-mapped | 10.4 | 3.2 | 0.33 |
 | And a vector memtable | 5.2 | 3.2 | 0.54 |
 
-PlainTable has no checksums, and a vector memtable cannot serve point reads. So we wrote an [engine](../docs/storage-engine.md).
+PlainTable has no checksums, and a vector memtable cannot serve point reads. So we wrote an [engine](../docs/internals/storage-engine.md).
 It runs over `Disk`, so the simulator runs it too: 200 seeds took 146 s of CPU, against 148 s with the former model.
 
 ## Result

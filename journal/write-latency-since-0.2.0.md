@@ -48,3 +48,8 @@ This does not rule out a regression. Two of the earlier slow runs of 8476a37e ha
 time does not explain them. The short scenario also omits 20 cutovers and 90% of the rows, and so their background
 work. No hypothesis about the code was tested. The next measurement needs a warm-up of at least 40 s, the cutover
 drills, and several runs per commit with less than 10 s of host wait.
+
+## Later runs
+
+Three quieter runs of 8476a37e, with 6 million rows and 7 cutovers, had a write p99 of 24, 52 and 37 ms in the control windows ([bulk-work-and-fsync.md](bulk-work-and-fsync.md)). 2713fbf8 had 30, 25 and 54.
+That is the level of a72ae064, so the values of 57 to 162 did not repeat. The scenario was shorter, and a72ae064 was not alternated with them, so a regression in the full scenario is unlikely but not excluded.

@@ -5,7 +5,9 @@ cluster: {shards: 64}
 postgres:
   servers_per_site: 8
   server_settings: {shared_buffers: 1GB}
-  pool_size: 10
+  # A shard keeps fewer than one backend busy, and each further one lengthens the write pause.
+  pool_size: 2
+  link_pool_size: 10
   connections_per_shard: 2
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 1_000_000, bytes_min: 200, bytes_max: 400}

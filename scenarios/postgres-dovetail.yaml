@@ -1,5 +1,5 @@
 # Dovetail Freight's migration on PostgreSQL at its full load, with a machine per database. Run it
-# with --dir and --pgbouncer, from several generators; see docs/scenarios.md.
+# with --dir and --pgbouncer, from several generators; see docs/reference/scenarios.md.
 name: postgres-dovetail
 cluster: {shards: 64}
 postgres:
@@ -14,7 +14,14 @@ load:
   keys: {zipf: 50, uniform: 30, latest: 20}
 step_timeout: 30m
 steps:
-  - wait: 20s
+  # The clients are still logging in, and the generators' code is not compiled yet, so the load
+  # rises in steps.
+  - rate: 0.2
+  - wait: 25s
+  - rate: 0.6
+  - wait: 6s
+  - rate: 1
+  - wait: 10s
   - baseline: 10s
 
   # The migration, while app servers roll from the old version to the new.

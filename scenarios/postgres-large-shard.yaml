@@ -2,8 +2,16 @@
 name: postgres-large-shard
 cluster: {shards: 1}
 postgres:
-  server_settings: {shared_buffers: 16GB, max_wal_size: 4GB, max_slot_wal_keep_size: 8GB}
-  pool_size: 300
+  server_settings:
+    shared_buffers: 16GB
+    max_wal_size: 4GB
+    max_slot_wal_keep_size: 16GB
+    # Otherwise every commit waits while a new WAL file is filled with zeros.
+    wal_init_zero: "off"
+  # One PgBouncer is one thread, which a shard's load would nearly saturate.
+  pgbouncers: 3
+  pool_size: 12
+  link_pool_size: 100
   connections_per_shard: 8
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 31_000_000, bytes_min: 200, bytes_max: 400}

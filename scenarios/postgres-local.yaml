@@ -4,11 +4,20 @@ name: postgres-local
 cluster: {shards: 4}
 postgres:
   servers_per_site: 4
-  server_settings: {shared_buffers: 3GB, max_wal_size: 2GB, max_slot_wal_keep_size: 8GB}
-  pgbouncers: 4
-  # A request to the remote site holds its connection for 30 ms, so a shard needs about 170,
-  # and more to catch up after a pause.
-  pool_size: 300
+  server_settings:
+    shared_buffers: 3GB
+    max_wal_size: 2GB
+    max_slot_wal_keep_size: 8GB
+    # Otherwise every commit waits while a new WAL file is filled with zeros.
+    wal_init_zero: "off"
+  # One PgBouncer is one thread, which a shard's load would nearly saturate.
+  pgbouncers: 12
+  # A cutover starts a backend for each of these connections. With fewer, the remote site's pools
+  # fill up once every client has the new version.
+  pool_size: 12
+  # A request to the remote site holds its connection for 30 ms, so each of a shard's three
+  # PgBouncers needs about 55, and more to catch up after a pause.
+  link_pool_size: 100
   connections_per_shard: 8
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 10_000_000, bytes_min: 200, bytes_max: 400}

@@ -2,8 +2,15 @@
 name: postgres-one-shard
 cluster: {shards: 1}
 postgres:
-  server_settings: {shared_buffers: 3GB, max_wal_size: 2GB}
-  pool_size: 300
+  server_settings:
+    shared_buffers: 3GB
+    max_wal_size: 2GB
+    # Otherwise every commit waits while a new WAL file is filled with zeros.
+    wal_init_zero: "off"
+  # One PgBouncer is one thread, which a shard's load would nearly saturate.
+  pgbouncers: 3
+  pool_size: 12
+  link_pool_size: 100
   connections_per_shard: 8
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 2_000_000}

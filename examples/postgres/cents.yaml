@@ -3,6 +3,7 @@ name: cents
 table: orders
 from: v1
 to: v2
+access: table
 operations:
   - transform:
       columns: [total]

@@ -2,6 +2,7 @@ name: split-address
 table: shipments
 from: v1
 to: v2
+access: table
 target_site: b
 operations:
   - split_column:

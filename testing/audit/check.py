@@ -12,6 +12,7 @@ from pathlib import Path
 
 from cluster import MEMORY_MIB, NO_REPLY
 from edits import EDITED_KEY_PREFIX, check_edited_row
+from lost_writes import Promotion
 from outcomes import check_incident, check_java_calls
 from plans import get_shapes
 from rows import check_row
@@ -323,9 +324,44 @@ class MigrationChecker(Checker):
             "slowest without a bound, seconds": round(max(self.unbounded_write_seconds, default=0), 3)}
 
 
+class PromotionChecker(Checker):
+    """Checks what remains of a history of promotions.py without the declared losses."""
+
+    def __init__(self, records):
+        by_type = group_by(records, "type")
+        # A promotion can lose the history's last entries, or all of them.
+        epochs = [epoch for record in by_type["epochs"] for epoch in record["epochs"]]
+        super().__init__([{"type": "epochs", "epochs": epochs}, *records])
+        self.lost_epochs = {attempt["reply"].get("epoch") for attempt in self.attempts} - {None, *self.epochs}
+        self.epochs.update({number: {"phase": "read-flip", "sealed": False, "primary_site": None}
+                            for number in self.lost_epochs})
+        self.promotions = [Promotion(record, self.attempts_by_write) for record in by_type["promotion"]]
+        self.exports = {record["promotion_id"]: record["rows"] for record in by_type["export"]}
+        for promotion in self.promotions:
+            self.writes = [write for write in self.writes
+                           if not promotion.is_lost(write["key"], write["reply"]["version"])]
+            self.observations = [observation for observation in self.observations
+                                 if not promotion.is_of_lost_history(observation)]
+
+    def check_promotions(self):
+        for promotion in self.promotions:
+            yield from promotion.check_preview()
+            yield from promotion.check_fence(self.attempts)
+            if promotion.id in self.exports:
+                yield from promotion.check_export(self.exports[promotion.id])
+
+    def summarize_coverage(self):
+        return {**super().summarize_coverage(),
+                "epochs that no history has": sorted(self.lost_epochs),
+                "lost writes by promotion": [len(promotion.lost_writes) for promotion in self.promotions],
+                "exported rows by promotion": list(map(len, self.exports.values()))}
+
+
 def create_checker(records):
-    is_migration = any(record["type"] == "row_count" for record in records)
-    return (MigrationChecker if is_migration else Checker)(records)
+    types = {record["type"] for record in records}
+    if "promotion_audit" in types:
+        return PromotionChecker(records)
+    return (MigrationChecker if "row_count" in types else Checker)(records)
 
 
 def read_history(path):

@@ -64,7 +64,7 @@ class Cluster:
         self.load_config()
 
     def initialize_cluster(self, host, topology):
-        """Starts the cluster as docs/deployment.md does, with bundles and bootstrap markers."""
+        """Starts the cluster as docs/guide/deployment.md does, with bundles and bootstrap markers."""
         topology_path = self.directory.parent / "topology.yaml"
         topology_path.write_text(json.dumps(topology))
         self.run_cli("cluster", "init", topology_path)

@@ -1,4 +1,4 @@
-"""Checks a row with one client against the translation rules of docs/plans.md, request by request."""
+"""Checks a row with one client against the translation rules of docs/reference/plans.md, request by request."""
 
 from os.path import commonprefix
 

@@ -65,6 +65,6 @@ def get_shapes(plan):
 def format_plan(plan):
     old_shape, new_shape = get_shapes(plan)
     lines = ["name: audit", "table: shipments", f"from: {old_shape}", f"to: {new_shape}",
-             *["target_site: b"] * (new_shape == "v2"), "operations:",
+             *[f"target_site: {plan.get('target_site', 'b')}"] * (new_shape == "v2"), "operations:",
              *(f"  - {operation.text}" for operation in list_operations(plan))]
     return "\n".join(lines)

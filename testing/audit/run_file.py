@@ -1,4 +1,4 @@
-"""Decompresses the values of a run file, following docs/storage-formats.md."""
+"""Decompresses the values of a run file, following docs/internals/storage-formats.md."""
 
 import io
 

@@ -45,6 +45,8 @@ class Recorder:
 
 
 class Client:
+    retried_statuses = (NO_REPLY, 503, 504)
+
     def __init__(self, name, cluster, recorder):
         self.cluster = cluster
         self.recorder = recorder
@@ -83,7 +85,7 @@ class Client:
         deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             attempt = self.send_attempt(request, get_epoch())
-            if attempt["status"] in (NO_REPLY, 503, 504):
+            if attempt["status"] in self.retried_statuses:
                 time.sleep(0.05)
             elif attempt["status"] != 409 or not retry_stale_epoch:
                 return attempt
@@ -105,7 +107,7 @@ class Client:
         request = self.create_write(*arguments)
         if random.random() < 0.03:  # The abandoned attempt races with its retry on another node.
             self.send_attempt(request, self.epoch, timeout_seconds=0.001)
-        if self.send_until_answered(request, lambda: self.epoch)["status"] in (200, 404, 412):
+        if self.send_until_answered(request, lambda: self.epoch)["status"] in (200, 404, 412, 504):
             self.answered_writes.append(request)
 
     def run_compare_and_set(self, key, shape):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a proposed cutover whose seal is decided by a Raft group at the target. See journal/delegated-decision.md.
+"""Checks a cutover whose seal is decided by a Raft group at the target. See journal/delegated-decision.md.
 
 There are 2 sites of 2 shards. Each Raft group is one atomic log. A committed fact can arrive at any later time,
 repeatedly or never, which covers a cut link and a frozen node at every step. Each defect removes one rule.
@@ -25,8 +25,8 @@ DEFECTS = {
 }
 
 Epoch = namedtuple("Epoch", "number site is_sealed")
-# A log holds epochs and write ids. refused_number is the seal that the shard will never log.
-Shard = namedtuple("Shard", "epoch log refused_number")
+# A log holds epochs and write ids.
+Shard = namedtuple("Shard", "epoch log")
 # control: the control log's epochs. delegations: every seal that was ever delegated, whose message may arrive late.
 # decided: the decider's entries. published: every epoch that either log has ever committed.
 # is_decider_lost: no further message of the decider arrives. acknowledged: (shard index within a site, write id).
@@ -66,8 +66,8 @@ def list_control_actions(state, defect, cutover_count):
     for epoch in state.decided:
         if epoch.number == seal.number + 1 and not state.is_decider_lost:
             yield "record outcome", commit(epoch)
-    if any(shard.refused_number == seal.number for shard in sources):
-        yield "withdraw after refusal", abort
+    if any(shard.epoch == abort.control for shard in sources):
+        yield "record the abort of a shard", abort
     if defect == "source_aborts_on_timeout" or defect == "withdrawal_by_read" and seal not in state.decided:
         yield "withdraw", abort
     if defect == "volatile_refusal" and any(shard.epoch == current for shard in sources):
@@ -113,8 +113,12 @@ def list_shard_actions(state, index, defect, write_count):
         acknowledged = state.acknowledged + ((index % 2, write_id),)
         yield f"write at {index}", update(log=shard.log + (write_id,))._replace(acknowledged=acknowledged)
     seal = Epoch(shard.epoch.number + 1, site, True)
+    skipped = (seal,) if defect == "skipped_seal_is_logged" else ()
     if is_writable(state, index) and seal in state.delegations and defect not in ("no_refusal", "volatile_refusal"):
-        yield f"refuse seal at {index}", update(refused_number=seal.number)
+        # A refusal is the abort itself, logged directly after the epoch before the seal.
+        abort = create_outcome(seal, False)
+        refused = update(epoch=abort, log=shard.log + skipped + (abort,))
+        yield f"refuse seal at {index}", refused._replace(published=state.published | {abort})
     if not is_primary and peer.epoch.site != site and len(shard.log) < len(peer.log):
         entry = peer.log[len(shard.log)]
         epoch = entry if isinstance(entry, Epoch) else shard.epoch
@@ -122,10 +126,10 @@ def list_shard_actions(state, index, defect, write_count):
     for epoch in {state.control} if state.is_decider_lost else state.published:
         distance = epoch.number - shard.epoch.number
         if is_primary and epoch.site == site and distance in (1, 2):
-            if epoch.is_sealed and (distance == 2 or epoch.number == shard.refused_number):
+            if epoch.is_sealed and distance == 2:
                 continue
-            skipped = (seal,) if distance == 2 and defect == "skipped_seal_is_logged" else ()
-            yield f"log epoch {epoch.number} at {index}", update(epoch=epoch, log=shard.log + skipped + (epoch,))
+            entries = (skipped if distance == 2 else ()) + (epoch,)
+            yield f"log epoch {epoch.number} at {index}", update(epoch=epoch, log=shard.log + entries)
         elif shard.epoch.is_sealed and distance == 1 and epoch.site != shard.epoch.site:
             yield f"accept handover at {index}", update(epoch=epoch)
     # A shard that has missed a handover gets it from the control log's history.
@@ -163,7 +167,7 @@ def run_model(defect, cutover_count, write_count):
             yield from list_shard_actions(state, index, defect, write_count)
 
     first = Epoch(0, 0, False)
-    initial = State(first, frozenset(), frozenset(), frozenset({first}), False, (Shard(first, (), 0),) * 4, ())
+    initial = State(first, frozenset(), frozenset(), frozenset({first}), False, (Shard(first, ()),) * 4, ())
     return check_model(initial, list_successors, find_violation, is_settled)
 
 

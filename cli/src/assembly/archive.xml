@@ -18,16 +18,28 @@
         <include>LICENSE*</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
+        <include>packaging/Containerfile</include>
         <include>scenarios/**</include>
+        <include>testing/*/README.md</include>
+        <include>testing/orm-apps/plan.yaml</include>
+        <include>testing/orm-apps/django/v2/shop/migrations/0002_cents.py</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
       </excludes>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>${project.build.directory}/THIRD-PARTY.txt</source>
+      <fileMode>0644</fileMode>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <fileMode>0644</fileMode>
     </dependencySet>
   </dependencySets>
 </assembly>

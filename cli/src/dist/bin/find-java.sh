@@ -3,7 +3,9 @@
 find_java_home() {
   local candidate path_java
   path_java=$(command -v java) && path_java=$(realpath "$path_java")
-  for candidate in "${JAVA_HOME:-}" "${path_java%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* \
+  # The first is the runtime of a release archive.
+  for candidate in "$(dirname "$(dirname "${BASH_SOURCE[0]}")")/runtime" \
+    "${JAVA_HOME:-}" "${path_java%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* \
     /opt/*jdk* /Library/Java/JavaVirtualMachines/*/Contents/Home \
     /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
     ~/.sdkman/candidates/java/* ~/.jdks/*; do

@@ -1,6 +1,7 @@
 package io.twoshape.cli;
 
 import io.twoshape.server.config.ClusterDirectory;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.driver.RowSource;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -22,7 +23,7 @@ public final class DirectoryOption {
   /** Connects to the database of the cluster in this directory. */
   public RowSource openRowSource() {
     ClusterDirectory directory = ClusterDirectory.open(getPath());
-    return directory.getConfig().loadProvider().openRowSource(directory);
+    return DriverProvider.loadProvider(directory.getConfig()).openRowSource(directory);
   }
 
   public boolean isSpecified() {

@@ -4,10 +4,12 @@ import io.twoshape.cli.bench.BenchCommand;
 import io.twoshape.cli.bench.DemoCommand;
 import io.twoshape.cli.check.CheckCommand;
 import io.twoshape.cli.operator.ClusterCommand;
+import io.twoshape.cli.operator.DdlCommand;
 import io.twoshape.cli.operator.MigrateCommand;
 import io.twoshape.cli.operator.NodeCommand;
 import io.twoshape.cli.operator.TableCommand;
 import io.twoshape.cli.plan.PlanCommand;
+import io.twoshape.cli.route.HealthCheckCommand;
 import io.twoshape.cli.route.RouteCommand;
 import io.twoshape.cli.rows.ExportCommand;
 import io.twoshape.cli.rows.ImportCommand;
@@ -40,7 +42,9 @@ public final class TwoshapeCommand {
           TableCommand.class,
           MigrateCommand.class,
           PlanCommand.class,
+          DdlCommand.class,
           RouteCommand.class,
+          HealthCheckCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           DemoCommand.class,

@@ -111,10 +111,10 @@ final class ArchitectureTest {
         .check(ProductionClasses.ALL);
   }
 
-  /** Returns the transitive closure of the table in docs/architecture.md. */
+  /** Returns the transitive closure of the table in docs/internals/architecture.md. */
   private static Map<String, Set<String>> readAllowedModules() throws IOException {
     String table =
-        Files.readString(ROOT.resolve("docs/architecture.md"))
+        Files.readString(ROOT.resolve("docs/internals/architecture.md"))
             .replaceFirst("(?s).*\\| May use \\|(.*?)\n\n.*", "$1");
     Map<String, Set<String>> allowed = new HashMap<>();
     for (MatchResult row : TABLE_ROW.matcher(table).results().toList()) {

@@ -162,11 +162,11 @@ final class CommandHandler {
   }
 
   private List<Change> replaceGoal(
-      CommandRequest request, Command.Goal command, @Nullable Table catalogTable) {
-    var _ = new StepPlanner(state, catalogTable).planSteps(command);
+      CommandRequest request, Command.Goal command, List<Table> catalogTables) {
+    var _ = new StepPlanner(state, catalogTables).planSteps(command);
     List<Change> changes = new ArrayList<>();
-    if (catalogTable != null) {
-      changes.add(new Change.CatalogTable(catalogTable));
+    if (!catalogTables.isEmpty()) {
+      changes.add(new Change.CatalogTable(catalogTables));
     }
     Goal previous = state.getGoal();
     if (previous != null) {

@@ -53,7 +53,7 @@ final class CommandQueue {
       Duration timeout,
       Consumer<CommandResult> onResult) {
     Waiter waiter = new Waiter(request, onResult);
-    Optional<String> problem = RequestValidator.findProblem(request);
+    Optional<String> problem = CommandRequestValidator.findProblem(request);
     if (problem.isPresent()) {
       answerWaiter(waiter, new CommandResult.Refused(problem.get(), true));
     } else if (Math.max(waiters.size(), unaccepted.size()) >= WAITER_COUNT_MAX) {

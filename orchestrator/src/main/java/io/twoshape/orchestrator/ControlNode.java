@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.driver.DelegationDriver;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
@@ -17,6 +18,8 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.api.StatusSummary;
 import io.twoshape.orchestrator.log.ControlLog;
 import io.twoshape.orchestrator.log.ControlState;
+import io.twoshape.orchestrator.promotion.ControlCopy;
+import io.twoshape.orchestrator.promotion.PromotionRequest;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
@@ -39,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class ControlNode {
   /** The Raft group of the control log, above every shard number. */
   public static final int GROUP_ID = ClusterMembership.SHARD_COUNT_MAX;
+
+  /** The Raft group that decides a delegated seal. */
+  public static final int DECIDER_GROUP_ID = GROUP_ID + 1;
 
   private static final Duration OBSOLETE_CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -69,9 +75,11 @@ public final class ControlNode {
 
   private final Queue<Runnable> commandsBehindInspection = new ArrayDeque<>();
   private ControlLog log;
+  private @Nullable DeciderReplica decider;
   private RaftGroup group;
   private @Nullable Orchestrator orchestrator;
   private @Nullable RunningInspection runningInspection;
+  private @Nullable Epoch delegatedSeal;
   private long publishedEpoch;
   private long checkpointedIndex;
   private @Nullable ClusterMembership publishedMembership;
@@ -102,6 +110,25 @@ public final class ControlNode {
             initial.getServingNodeIds(NodeInfo.Role.CONTROL, Site.B));
     group = raft.openGroup(GROUP_ID, log, bootstrapConfig.bootstrap() ? bootstrapMembers : null);
     loop.schedule(OBSOLETE_CHECK_INTERVAL, this::reopenIfObsolete);
+    driver.getShards().getDelegation().ifPresent(this::openDecider);
+  }
+
+  private void openDecider(DelegationDriver delegation) {
+    DeciderReplica replica =
+        new DeciderReplica(
+            loop, disk, raft, delegation, settings.drainTimeout(), () -> log.getState());
+    decider = replica;
+    delegation
+        .getNetwork()
+        .register(
+            DeciderMessage.PROTOCOL,
+            (sender, message) -> {
+              if (message instanceof DeciderMessage.Query query) {
+                replica.onQuery(sender.id(), query);
+              } else if (message instanceof DeciderMessage.Reply reply && orchestrator != null) {
+                orchestrator.onDeciderReply(sender.id(), reply);
+              }
+            });
   }
 
   /**
@@ -167,6 +194,22 @@ public final class ControlNode {
     return group.getStatus();
   }
 
+  /** Returns null unless this node has a replica of a decider. */
+  public @Nullable GroupStatus findDeciderStatus() {
+    RaftGroup replica = decider == null ? null : decider.findGroup();
+    return replica == null ? null : replica.getStatus();
+  }
+
+  /** Returns the seal or decision in this node's replica of a decider, or else epoch 0. */
+  public Epoch getDeciderEpoch() {
+    return decider == null ? Epoch.INITIAL : decider.getEpoch();
+  }
+
+  /** Returns whether {@link #getEpoch} is a seal that a decider orders and decides. */
+  public boolean isSealDelegated() {
+    return log.getState().findDelegation() != null;
+  }
+
   /** Returns why this replica has not resumed after its start, and the remedy. */
   public Optional<String> findRecoveryReason() {
     GroupStatus status = group.getStatus();
@@ -206,24 +249,60 @@ public final class ControlNode {
           Optional<String> refusal =
               orchestrator != null && request.newestEpoch().number() > state.getEpoch().number()
                   ? Optional.empty()
-                  : findRecoveryRefusal(request.expectedEnd());
+                  : findRecoveryRefusal(request.expectedEnd(), false);
           if (refusal.isEmpty()) {
             group.forceSoleVoter(
                 ControlLog.encodeEntry(
                     state.getEpoch().number(),
                     RecoveryPlanner.planChanges(
-                        state, request.newestEpoch(), loop.currentTimeMillis())));
+                        state, request.newestEpoch(), loop.currentTimeMillis())),
+                0);
           }
           onResult.accept(refusal);
         });
   }
 
-  private Optional<String> findRecoveryRefusal(LogPosition expectedEnd) {
+  public void readCopy(Consumer<ControlCopy> onRead) {
+    LogPosition position = group.getLastPosition();
+    int voterCount = group.getStatus().membership().voters().size();
+    // A decider has its outcome before the control log does.
+    Epoch committed =
+        getDeciderEpoch().number() > getEpoch().number() ? getDeciderEpoch() : getEpoch();
+    readLastState(
+        state ->
+            onRead.accept(
+                ControlCopy.of(position, orchestrator != null, voterCount, state, committed)));
+  }
+
+  /** As {@link #forceRecovery}, for a promotion (journal/promotion.md). */
+  public void forcePromotion(PromotionRequest request, Consumer<Optional<String>> onResult) {
+    readLastState(
+        state -> {
+          Optional<String> refusal =
+              orchestrator != null
+                  ? Optional.empty()
+                  : findRecoveryRefusal(request.expectedEnd(), true);
+          refusal = refusal.or(() -> CommandRequestValidator.checkOperator(request.operator()));
+          if (state.getEpoch().number() >= request.promoted().number()) {
+            refusal = Optional.of("the control log has this promotion, or a later one");
+          }
+          if (refusal.isEmpty()) {
+            group.forceSoleVoter(
+                ControlLog.encodeEntry(
+                    state.getEpoch().number(),
+                    request.planChanges(state, loop.currentTimeMillis())),
+                request.computeIncarnation());
+          }
+          onResult.accept(refusal);
+        });
+  }
+
+  private Optional<String> findRecoveryRefusal(LogPosition expectedEnd, boolean allowsEmptyLog) {
     if (getLeaderId() != NodeInfo.NO_NODE) {
       return Optional.of("node " + getLeaderId() + " leads the control log");
     }
     if (group.isObsolete()
-        || expectedEnd.index() == 0
+        || (expectedEnd.index() == 0 && !allowsEmptyLog)
         || !expectedEnd.equals(group.getLastPosition())) {
       return Optional.of("this node has no control log that ends at " + expectedEnd);
     }
@@ -333,9 +412,18 @@ public final class ControlNode {
       directory.updateNodes(membership.nodes());
       driver.getClusterManager().ifPresent(manager -> manager.installMembership(membership));
     }
-    if (getEpoch().number() != publishedEpoch) {
-      publishedEpoch = getEpoch().number();
-      driver.getShards().installEpoch(getEpoch());
+    Epoch epoch = log.getState().getPublishedEpoch();
+    if (epoch.number() != publishedEpoch) {
+      if (delegatedSeal != null && epoch.number() == delegatedSeal.number() + 1) {
+        // The driver omits unchanged tables only between consecutive epochs.
+        driver.getShards().installEpoch(delegatedSeal);
+      }
+      publishedEpoch = epoch.number();
+      driver.getShards().installEpoch(epoch);
+    }
+    delegatedSeal = isSealDelegated() ? getEpoch() : null;
+    if (decider != null) {
+      decider.scheduleReconciliation();
     }
   }
 

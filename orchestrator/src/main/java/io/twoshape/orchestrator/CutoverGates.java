@@ -6,7 +6,6 @@ import io.twoshape.core.driver.ShardHealth;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.orchestrator.api.DecisionSite;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -124,11 +123,7 @@ final class CutoverGates {
   /** Otherwise each retry of a delayed write could meet the next seal, without bound. */
   private Gate createIntervalGate() {
     Duration interval = context.settings().cutoverInterval();
-    // The interval had passed when the voters began to move to the target, which changed the
-    // leader.
-    boolean elapsed =
-        context.getDecisionSite() == DecisionSite.TARGET
-            || context.loop().nanoTime() - openedNanos >= interval.toNanos();
+    boolean elapsed = context.loop().nanoTime() - openedNanos >= interval.toNanos();
     return new Gate(
         "switch-interval",
         elapsed,

@@ -3,13 +3,12 @@ package io.twoshape.orchestrator;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.orchestrator.api.CutoverTimeline;
-import io.twoshape.orchestrator.api.CutoverTimeline.Event;
-import io.twoshape.orchestrator.api.CutoverTimeline.Hop;
-import io.twoshape.orchestrator.api.CutoverTimeline.Reporter;
+import io.twoshape.orchestrator.api.CutoverTrace;
+import io.twoshape.orchestrator.api.CutoverTrace.Event;
+import io.twoshape.orchestrator.api.CutoverTrace.Hop;
+import io.twoshape.orchestrator.api.CutoverTrace.Reporter;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.log.Change;
-import io.twoshape.orchestrator.log.Goal;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,13 +33,13 @@ final class CutoverTracer {
   private long sealNumber = NO_SEAL;
   private long startNanos;
   private long startTimeMillis;
-  private long voterMoveMillis;
 
   CutoverTracer(LeaderContext context) {
     this.context = context;
     if (context.getEpoch().sealed()) {
       startTimeline(Event.SEAL_INHERITED);
       sealNumber = context.getEpoch().number();
+      decisionSite = context.getDecisionSite();
     }
   }
 
@@ -49,15 +48,11 @@ final class CutoverTracer {
     sealedShards.clear();
     drainedShards.clear();
     openedShards.clear();
-    decisionSite = context.getDecisionSite();
+
     sourceSite = context.getEpoch().primarySite();
     startNanos = context.loop().nanoTime();
     startTimeMillis = context.loop().currentTimeMillis();
-    Goal goal = context.state().getGoal();
-    voterMoveMillis =
-        goal == null || decisionSite == DecisionSite.SOURCE
-            ? 0
-            : startTimeMillis - goal.voterMoveStartMillis();
+
     hops.put(firstEvent, new Hop(firstEvent, 0, null));
   }
 
@@ -69,6 +64,7 @@ final class CutoverTracer {
     Epoch epoch = context.getEpoch();
     if (epoch.sealed() && epoch.number() != sealNumber) {
       sealNumber = epoch.number();
+      decisionSite = context.getDecisionSite();
       recordEvent(Event.SEAL_COMMITTED);
     } else if (!epoch.sealed() && sealNumber != NO_SEAL) {
       recordEvent(Event.DECISION_COMMITTED);
@@ -83,13 +79,15 @@ final class CutoverTracer {
       countShard(sealedShards, status, Event.FIRST_SHARD_SEALED, Event.LAST_SHARD_SEALED);
     } else if (status.epoch() == sealNumber) {
       countShard(drainedShards, status, Event.FIRST_SHARD_DRAINED, Event.LAST_SHARD_DRAINED);
-    } else if (status.epoch() > sealNumber && status.site() == context.getEpoch().primarySite()) {
+    } else if (status.epoch() > sealNumber
+        && !context.getEpoch().sealed()
+        && status.site() == context.getEpoch().primarySite()) {
       countShard(openedShards, status, Event.FIRST_SHARD_OPENED, Event.LAST_SHARD_OPENED);
     }
   }
 
   /** Returns the complete timeline once, when every shard has opened. */
-  List<Change> findChanges() {
+  List<Change> planChanges() {
     if (sealNumber == NO_SEAL || !hops.containsKey(Event.LAST_SHARD_OPENED)) {
       return List.of();
     }
@@ -98,11 +96,11 @@ final class CutoverTracer {
     return List.of(change);
   }
 
-  CutoverTimeline createTimeline() {
-    return new CutoverTimeline(
+  CutoverTrace createTimeline() {
+    return new CutoverTrace(
         decisionSite,
         startTimeMillis,
-        voterMoveMillis,
+        0,
         convertToMillis(context.shards().getLinkRoundTrip().toNanos()),
         List.copyOf(hops.values()));
   }

@@ -20,6 +20,9 @@ final class DrainTimeouts {
   /** Above the interval of a node's reports, and below the default drain timeout. */
   private static final Duration SOURCE_SILENCE_MAX = Duration.ofMillis(400);
 
+  /** Above the gaps between the elections that follow the loss of a rack. */
+  private static final Duration DRAIN_GAP_MAX = Duration.ofMillis(150);
+
   /** An election delays a seal too, but rarely more often than this in succession. */
   private static final int TOLERATED_SLOW_SEAL_COUNT = 2;
 
@@ -76,6 +79,16 @@ final class DrainTimeouts {
         || (awaitsCommits
             && age.compareTo(computeCommitTime(command).plus(context.settings().drainTimeout()))
                 < 0);
+  }
+
+  /**
+   * Returns whether shards still drain in quick succession at {@code age}, for at most half a
+   * timeout more. An abort would then end the pause hardly sooner, and cause a second one.
+   */
+  boolean isDrainEnding(Duration age) {
+    Duration timeout = context.settings().drainTimeout();
+    return epochs.hasStandbyProgressedWithin(DRAIN_GAP_MAX)
+        && age.compareTo(timeout.plus(timeout.dividedBy(2))) < 0;
   }
 
   /** Returns the remedy for a seal that has timed out at {@code age}, or an empty string. */

@@ -11,6 +11,7 @@ final class EpochTracker {
   private final ShardBarrier standby;
   private final long startNanos;
   private long primaryStatusNanos;
+  private long standbyProgressNanos;
 
   EpochTracker(LeaderContext context) {
     this.context = context;
@@ -28,6 +29,9 @@ final class EpochTracker {
   boolean observeStatus(ShardStatus status) {
     if (status.site() == context.getEpoch().primarySite()) {
       primaryStatusNanos = context.loop().nanoTime();
+    } else if (status.epoch() == context.getEpoch().number()
+        && standby.findAcknowledgement(status.shard()) == null) {
+      standbyProgressNanos = context.loop().nanoTime();
     }
     return (status.site() == context.getEpoch().primarySite() ? primary : standby)
         .recordAcknowledgement(status.epoch(), status);
@@ -35,6 +39,12 @@ final class EpochTracker {
 
   boolean hasPrimaryReportedWithin(Duration age) {
     return !context.loop().hasElapsed(age, primaryStatusNanos);
+  }
+
+  /** Returns whether another standby shard has reported the current epoch within {@code age}. */
+  boolean hasStandbyProgressedWithin(Duration age) {
+    return !standby.getAcknowledgements().isEmpty()
+        && !context.loop().hasElapsed(age, standbyProgressNanos);
   }
 
   /** Returns whether this leader's term is at least {@code age} old. */

@@ -8,19 +8,21 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.WorkState;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
 
 /** Lists the gates of each step. Dry runs, status and the goal runner all read this one list. */
 final class Gates {
   private static final int LISTED_APP_SERVER_COUNT_MAX = 10;
-  private static final Set<String> WORK_GATE_NAMES = Set.of("backfill", "verification", "lossless");
 
   private final LeaderContext context;
   private final EpochTracker epochs;
@@ -28,7 +30,7 @@ final class Gates {
 
   private final CutoverGates cutoverGates;
   private final ControlQuorums quorums;
-  private final VoterMovePlanner voterMoves;
+  private final VotersGate votersGate;
 
   Gates(
       LeaderContext context,
@@ -36,62 +38,67 @@ final class Gates {
       WorkScheduler work,
       CutoverGates cutoverGates,
       ControlQuorums quorums,
-      VoterMovePlanner voterMoves) {
+      VotersGate votersGate) {
     this.context = context;
     this.epochs = epochs;
     this.work = work;
 
     this.cutoverGates = cutoverGates;
     this.quorums = quorums;
-    this.voterMoves = voterMoves;
+    this.votersGate = votersGate;
   }
 
   GatedStep evaluateGates(Step step, Command.Goal command) {
-    List<Gate> gates = new ArrayList<>();
-    gates.add(createActiveGate(step));
+    return new GatedStep(step.getDescription(), createGates(step, command).listGates());
+  }
+
+  private GateList createGates(Step step, Command.Goal command) {
+    GateList gates = new GateList();
+    gates.addGate(createActiveGate(step));
     if (step.endsReplication()) {
-      gates.add(PrimaryCheck.createGate(context, epochs));
+      gates.addGate(PrimaryCheck.createGate(context, epochs));
     }
     Phase phase = step.to().phase();
     if (step.transition() instanceof Transition.Advance
         && phase == Phase.READ_FLIP
         && !step.to().sealed()) {
-      gates.add(work.createBackfillGate());
+      gates.addWorkGate(work.createBackfillGate());
     }
     if (requiresVerification(step)) {
-      gates.add(work.createVerificationGate(command instanceof Command.Rollback));
+      gates.addWorkGate(work.createVerificationGate(command instanceof Command.Rollback));
     }
     if (step.to().sealed() && command instanceof Command.PhaseChange change) {
-      gates.addAll(cutoverGates.evaluateGates(change));
+      cutoverGates.evaluateGates(change).forEach(gates::addGate);
       if (change instanceof Command.Advance) {
-        gates.add(quorums.createGate());
+        gates.addGate(quorums.createGate());
       }
-      gates.add(voterMoves.createVotersGate(command));
+      gates.addGate(votersGate.createGate(command));
     }
-    gates.addAll(
+    List<Gate> commandGates =
         switch (command) {
           case Command.Start _, Command.Cleanup _ -> List.of(createPurgeGate());
           case Command.Advance advance when phase == Phase.CONTRACT ->
-              List.of(createQuietGate(step, step.getTable().shape(), advance.force()));
+              List.of(createQuietGate(step, Table::shape, advance.force()));
           case Command.DisableOldShape disable ->
-              List.of(createQuietGate(step, step.getTable().shape(), disable.force()));
+              List.of(createQuietGate(step, Table::shape, disable.force()));
           case Command.Rollback rollback when phase == Phase.EXPAND ->
-              List.of(createQuietGate(step, step.getMigration().target(), rollback.force()));
+              List.of(createQuietGate(step, Step::getTargetShape, rollback.force()));
           case Command.Discard discard ->
-              List.of(createQuietGate(step, step.getMigration().target(), discard.force()));
+              List.of(createQuietGate(step, Step::getTargetShape, discard.force()));
           case Command.Detach _ ->
-              List.of(voterMoves.createVotersGate(command), createStandbyPurgeGate());
-          default -> List.<Gate>of();
-        });
-    gates.addAll(listDriverGates(step, command));
+              List.of(votersGate.createGate(command), createStandbyPurgeGate());
+          default -> List.of();
+        };
+    commandGates.forEach(gates::addGate);
+    listDriverGates(step, command).forEach(gates::addWorkGate);
     if (command instanceof Command.Advance advance && phase == Phase.CONTRACT) {
-      gates.add(work.getLosslessGate().createGate(advance.acceptLoss(), gates));
+      gates.addWorkGate(work.getLosslessGate().createGate(advance.acceptLoss(), gates.listGates()));
     }
-    return new GatedStep(step.getDescription(), gates);
+    return gates;
   }
 
   /** Returns why the gates of {@code step} cannot open without a repair by the operator. */
-  Optional<String> findFault(Step step) {
+  Optional<String> findFault(Step step, Command.Goal command) {
     if (step.transition() instanceof Transition.Expand
         || (step.transition() instanceof Transition.Cleanup && !createPurgeGate().open())
         || (step.transition() instanceof Transition.Detach && !createStandbyPurgeGate().open())) {
@@ -99,7 +106,7 @@ final class Gates {
     }
     Optional<String> driverFault =
         epochs.isActive()
-            ? context.driver().pollFault(step.transition(), step.from())
+            ? context.driver().pollFault(step.transition(), step.from(), isForced(command))
             : Optional.empty();
     if (driverFault.isPresent()) {
       return driverFault;
@@ -118,10 +125,8 @@ final class Gates {
 
   /** Returns whether {@code step} has a closed gate that background work may have to open. */
   boolean awaitsWork(Step step, Command.PhaseChange command) {
-    return evaluateGates(step, command).gates().stream()
-            .anyMatch(gate -> !gate.open() && WORK_GATE_NAMES.contains(gate.name()))
-        || (step.to().sealed() && cutoverGates.awaitsCopy())
-        || !listDriverGates(step, command).stream().allMatch(Gate::open);
+    return createGates(step, command).containsState(GateList.State.WAITING_FOR_WORK)
+        || (step.to().sealed() && cutoverGates.awaitsCopy());
   }
 
   private List<Gate> listDriverGates(Step step, Command.Goal command) {
@@ -132,8 +137,12 @@ final class Gates {
                 step.transition(),
                 step.from(),
                 step.to(),
-                command instanceof Command.PhaseChange change && change.force(),
+                isForced(command),
                 command instanceof Command.Start start && start.allowLowDisk()));
+  }
+
+  private static boolean isForced(Command.Goal command) {
+    return command instanceof Command.PhaseChange change && change.force();
   }
 
   private static boolean requiresVerification(Step step) {
@@ -178,8 +187,13 @@ final class Gates {
         : purge;
   }
 
-  private Gate createQuietGate(Step step, Shape shape, boolean force) {
+  /** The table whose shape was used last decides. */
+  private Gate createQuietGate(Step step, Function<Table, Shape> selectShape, boolean force) {
     String name = "shape-quiet";
+    Function<Table, Duration> getIdleTime =
+        each -> context.shards().getIdleTime(each.name(), selectShape.apply(each).name());
+    Table table = Collections.min(step.listTables(), Comparator.comparing(getIdleTime));
+    Shape shape = selectShape.apply(table);
     if (step.getTable().shape().name().equals(step.getMigration().target().name())) {
       return new Gate(name, true, "the plan retires no shape");
     }
@@ -187,8 +201,7 @@ final class Gates {
       return new Gate(
           name, true, "--force skips the wait for traffic in shape " + shape.name() + " to end");
     }
-    long quietMillis =
-        context.shards().getIdleTime(step.getTable().name(), shape.name()).toMillis();
+    long quietMillis = getIdleTime.apply(table).toMillis();
     long requiredMillis = context.settings().quietPeriod().toMillis();
     return new Gate(
         name,
@@ -196,13 +209,13 @@ final class Gates {
         String.format(
             Locale.ROOT,
             "shape %s is known to be unused for %.1f s of the required %.1f s%s%s",
-            shape.name(),
+            shape.name() + (step.listTables().size() == 1 ? "" : " of table " + table.name()),
             quietMillis / 1000.0,
             requiredMillis / 1000.0,
             context.shards().describeUsageEvidence().map(text -> " (" + text + ")").orElse(""),
             quietMillis >= requiredMillis
                 ? ""
-                : describeAppServers(step.getTable().name(), shape.name(), requiredMillis)));
+                : describeAppServers(table.name(), shape.name(), requiredMillis)));
   }
 
   private String describeAppServers(String table, String shape, long idleMillisMax) {

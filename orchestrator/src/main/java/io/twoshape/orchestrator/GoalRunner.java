@@ -8,8 +8,7 @@ import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
-import io.twoshape.orchestrator.api.CutoverTimeline;
-import io.twoshape.orchestrator.api.DecisionSite;
+import io.twoshape.orchestrator.api.CutoverTrace;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
@@ -33,13 +32,14 @@ final class GoalRunner {
   private final EpochTracker epochs;
   private final Gates gates;
   private final CutoverGates cutoverGates;
-  private final VoterMovePlanner voterMoves;
+  private final VotersGate votersGate;
+  private final DelegationPlanner delegations;
   private final ControlQuorums quorums;
   private final CutoverTracer tracer;
   private final Preflight preflight;
   private final PrimaryCheck primaryCheck;
   private final Consumer<String> requestPoll;
-  private final CommandAttachment attachment;
+  private final CallerLease callerLease;
 
   private @Nullable Step nextStep;
   private CommandResult.@Nullable Refused planningRefusal;
@@ -52,7 +52,8 @@ final class GoalRunner {
       EpochTracker epochs,
       Gates gates,
       CutoverGates cutoverGates,
-      VoterMovePlanner voterMoves,
+      VotersGate votersGate,
+      DelegationPlanner delegations,
       ControlQuorums quorums,
       CutoverTracer tracer,
       Runnable onProgress,
@@ -61,14 +62,15 @@ final class GoalRunner {
     this.epochs = epochs;
     this.gates = gates;
     this.cutoverGates = cutoverGates;
-    this.voterMoves = voterMoves;
+    this.votersGate = votersGate;
+    this.delegations = delegations;
     this.quorums = quorums;
     this.tracer = tracer;
     preflight = new Preflight(context.shards(), this::confirmQuorums, tracer, onProgress);
     primaryCheck = new PrimaryCheck(context, epochs, onProgress);
     this.requestPoll = requestPoll;
     state = context.state();
-    attachment = new CommandAttachment(context.loop());
+    callerLease = new CallerLease(context.loop());
   }
 
   void onStateChanged() {
@@ -77,7 +79,7 @@ final class GoalRunner {
     nextStep = null;
     planningRefusal = null;
     if (goal != null && !state.getEpoch().sealed()) {
-      attachment.trackRequest(goal.requestId());
+      callerLease.trackRequest(goal.requestId());
       primaryCheck.trackRequest(goal.requestId());
       planNextStep(goal);
     }
@@ -97,7 +99,7 @@ final class GoalRunner {
   }
 
   void recordPoll(String requestId) {
-    attachment.recordPoll(requestId);
+    callerLease.recordPoll(requestId);
   }
 
   /** Returns whether the goal only waits for its last epoch to become active. */
@@ -166,7 +168,7 @@ final class GoalRunner {
   /** Returns what the goal is waiting for. */
   String describeBlocker() {
     if (state.getEpoch().sealed()) {
-      return "drain: " + epochs.describeDrain();
+      return "drain: " + epochs.describeDrain() + describeDelegation();
     }
     GatedStep step = evaluateNextStep();
     if (step == null || nextStep == null) {
@@ -176,16 +178,24 @@ final class GoalRunner {
     return step.findBlocker().orElseGet(() -> describeLastCheck(planned));
   }
 
+  private String describeDelegation() {
+    Change.Decider decider = state.findDecider();
+    return decider == null || state.findDelegation() == null
+        ? ""
+        : "; control nodes %s of site %s decide, and have not reported a decision"
+            .formatted(decider.voterIds(), state.getEpoch().primarySite().getOther());
+  }
+
   private String describeLastCheck(Step step) {
     if (step.endsReplication() && !primaryCheck.isAnswered()) {
       return "preflight: the shards of the primary site have not all answered";
     }
     return step.isIrreversible()
-        ? "confirmation: this step is irreversible, and runs only while its command is attached"
-        : "preflight: the store nodes have not all answered";
+        ? "preflight: checking that the command is still running, because this step is irreversible"
+        : "preflight: the shards have not all answered";
   }
 
-  List<Change> findChanges() {
+  List<Change> planChanges() {
     Goal goal = state.getGoal();
     Step step = nextStep;
     if (goal == null) {
@@ -199,23 +209,23 @@ final class GoalRunner {
       return deadline == GoalDeadline.State.EXPIRED ? abandonGoal(goal, "timed out") : List.of();
     }
     if (step == null) {
-      return epochs.isActive() && !voterMoves.areVotersFollowing()
+      return epochs.isActive() && !votersGate.areVotersFollowing()
           ? goal.finishWith(createDoneResult(goal))
           : List.of();
     }
-    if (step.isIrreversible() && attachment.isDetached()) {
+    if (step.isIrreversible() && callerLease.isDetached()) {
       return abandonGoal(goal, "stopped polling before an irreversible step");
     }
-    Optional<String> fault = gates.findFault(step);
+    Optional<String> fault = gates.findFault(step, goal.command());
     if (step.transition() instanceof Transition.Detach) {
       fault = fault.or(primaryCheck::findFault);
     }
     if (fault.isPresent()) {
       return goal.finishWith(new CommandResult.Refused(fault.get(), false));
     }
-    List<Change> voterReturn = voterMoves.planReturn(goal);
-    if (!voterReturn.isEmpty()) {
-      return voterReturn;
+    List<Change> decider = delegations.planDecider(goal, step);
+    if (!decider.isEmpty()) {
+      return decider;
     }
     if (Objects.requireNonNull(evaluateNextStep()).findBlocker().isPresent()) {
       boolean newlyHeld = step.to().sealed() && !goal.heldByLag() && cutoverGates.isLagging();
@@ -224,28 +234,23 @@ final class GoalRunner {
     if (step.endsReplication() && !primaryCheck.tryPass()) {
       return List.of();
     }
-    if (step.isIrreversible() && !attachment.isConfirming()) {
+    if (step.isIrreversible() && !callerLease.isConfirming()) {
       requestPoll.accept(goal.requestId());
       return List.of();
     }
-    if (!preflight.tryPass(step)) {
+    if (delegations.isAwaitingDecider() || !preflight.tryPass(step)) {
       return List.of();
     }
     if (step.to().sealed()) {
 
-      List<Change> voterMove = voterMoves.planMove(goal);
-      if (!voterMove.isEmpty()) {
-        return voterMove;
-      }
-      tracer.recordEvent(CutoverTimeline.Event.SEAL_PROPOSED);
+      tracer.recordEvent(CutoverTrace.Event.SEAL_PROPOSED);
     }
     return takeStep(goal, step);
   }
 
-  /** A rollback needs no second quorum, and a move of the voters has just used both. */
+  /** A rollback needs no second quorum. */
   private void confirmQuorums(Runnable onConfirmed) {
-    if (Objects.requireNonNull(state.getGoal()).command() instanceof Command.Advance
-        && context.getDecisionSite() == DecisionSite.SOURCE) {
+    if (Objects.requireNonNull(state.getGoal()).command() instanceof Command.Advance) {
       quorums.confirmQuorums(onConfirmed);
     } else {
       onConfirmed.run();
@@ -276,16 +281,19 @@ final class GoalRunner {
                 new Change.GoalChange(goal.markStepTaken()),
                 WorkScheduler.planWork(state.getWork(), step),
                 context.createEvent(goal.operator(), step.getDescription(), step.to())));
-    if (step.transition() instanceof Transition.Expand expand) {
+    if (step.to().sealed()) {
+      changes.addAll(delegations.planDelegation());
+    } else if (step.transition() instanceof Transition.Expand expand) {
       Site targetSite = expand.movesSite() ? step.from().primarySite().getOther() : null;
-      changes.add(new Change.Scope(expand.table(), targetSite, step.from().replicating()));
+      changes.add(new Change.Scope(expand.tables(), targetSite, step.from().replicating()));
     } else if (step.transition() instanceof Transition.Amend amend) {
       Change.Scope scope = Objects.requireNonNull(state.getScope());
-      changes.add(new Change.Scope(amend.table(), scope.targetSite(), scope.replicatedBefore()));
+      changes.add(new Change.Scope(amend.tables(), scope.targetSite(), scope.replicatedBefore()));
     } else if (step.transition() instanceof Transition.Detach
         && Transitions.isMigrating(step.to())) {
       // No later step may seal, or start the stream again.
-      changes.add(new Change.Scope(Objects.requireNonNull(state.getScope()).table(), null, false));
+      changes.add(
+          new Change.Scope(Objects.requireNonNull(state.getScope()).listTables(), null, false));
     }
     return changes;
   }

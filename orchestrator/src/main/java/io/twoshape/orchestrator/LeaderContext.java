@@ -38,8 +38,15 @@ record LeaderContext(
     return "in phase " + getEpoch().phase() + " with primary site " + getEpoch().primarySite();
   }
 
+  /** Call it during a seal. */
   DecisionSite getDecisionSite() {
-    return state.getVoterSite() == getEpoch().primarySite()
+    boolean leadsAtSource =
+        state
+            .getMembership()
+            .findNode(group.getLeaderId())
+            .filter(node -> node.site() == getEpoch().primarySite())
+            .isPresent();
+    return leadsAtSource && state.findDelegation() == null
         ? DecisionSite.SOURCE
         : DecisionSite.TARGET;
   }

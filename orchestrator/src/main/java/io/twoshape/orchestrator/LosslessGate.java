@@ -101,7 +101,7 @@ final class LosslessGate {
   }
 
   /** Sets or removes the fence. {@code nextStep} evaluates the gates of the goal's next step. */
-  List<Change> findChanges(Supplier<@Nullable GatedStep> nextStep) {
+  List<Change> planChanges(Supplier<@Nullable GatedStep> nextStep) {
     WorkState work = state.getWork();
     GatedStep step = isCheckRequested() ? nextStep.get() : null;
     // A known loss is refused at once, not after a quiet period that may take an hour.

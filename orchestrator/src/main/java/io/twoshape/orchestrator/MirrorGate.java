@@ -7,7 +7,6 @@ import io.twoshape.core.driver.ShardDriver;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.Goal;
 import java.time.Duration;
@@ -60,7 +59,7 @@ final class MirrorGate {
   private long lastOverloadNanos;
   private boolean sourceSaturated;
   private long lastUnsaturatedMirroringNanos;
-  private @Nullable MirrorVerdict verdict;
+  private @Nullable MirrorEvaluator evaluator;
 
   MirrorGate(LeaderContext context) {
     this.context = context;
@@ -75,12 +74,12 @@ final class MirrorGate {
     GatedStep step = needsProof() ? nextStep.get() : null;
     if (step == null || step.gates().stream().noneMatch(gate -> gate.name().equals(NAME))) {
       proof = null;
-      verdict = null;
+      evaluator = null;
       stopMirroring();
     } else if (proof == null || hasElapsed(PROOF_AGE_MAX, proof.nanos)) {
       proof = null;
       followOtherGates(step.gates());
-      judgeReports(listReports());
+      evaluateReports(listReports());
     }
   }
 
@@ -111,9 +110,7 @@ final class MirrorGate {
       return new Gate(
           NAME, true, "a rollback from a saturated site does not wait for mirrored requests");
     }
-    if (context.getDecisionSite() == DecisionSite.TARGET) {
-      return new Gate(NAME, true, "it was open when the control voters began to move");
-    }
+
     if (proof != null) {
       return new Gate(NAME, hasElapsed(proof.coolDown, proof.nanos), proof.summary);
     }
@@ -146,8 +143,8 @@ final class MirrorGate {
         mirroring =
             context.shards().startMirroring(context.settings().cutoverLagMax()).orElse(null);
       }
-      if (verdict == null) {
-        verdict = new MirrorVerdict(context.loop(), countTargetLeaderNodes());
+      if (evaluator == null) {
+        evaluator = new MirrorEvaluator(context.loop(), countTargetLeaderNodes());
       }
     } else if (hasElapsed(BLOCKED_TIMEOUT, lastDueNanos)) {
       stopMirroring();
@@ -161,14 +158,14 @@ final class MirrorGate {
         .count();
   }
 
-  private void judgeReports(List<MirrorReport> reports) {
+  private void evaluateReports(List<MirrorReport> reports) {
     long nowNanos = context.loop().nanoTime();
-    if (MirrorVerdict.isSourceOverloaded(reports)) {
+    if (MirrorEvaluator.isSourceOverloaded(reports)) {
       overloadStartNanos =
           hasElapsed(OVERLOAD_GAP_MAX, lastOverloadNanos) ? nowNanos : overloadStartNanos;
       lastOverloadNanos = nowNanos;
     }
-    if (verdict != null && verdict.judgeReports(reports)) {
+    if (evaluator != null && evaluator.evaluateReports(reports)) {
       boolean anyOverloaded =
           reports.stream().anyMatch(report -> !report.statistics().source().isWithinLimit());
       proof =
@@ -180,7 +177,7 @@ final class MirrorGate {
 
   private String summarizeReports(List<MirrorReport> reports) {
     List<MirrorReport> failing =
-        reports.stream().filter(report -> MirrorVerdict.isFailing(report.statistics())).toList();
+        reports.stream().filter(report -> MirrorEvaluator.isFailing(report.statistics())).toList();
     return "%d of %d clients have all their requests served at both sites with a delay under %d ms%s"
         .formatted(
             reports.size() - failing.size(),
@@ -198,8 +195,7 @@ final class MirrorGate {
     return goal != null
         && !goal.paused()
         && goal.command() instanceof Command.PhaseChange change
-        && !change.allowSaturated()
-        && context.getDecisionSite() == DecisionSite.SOURCE;
+        && !change.allowSaturated();
   }
 
   /**

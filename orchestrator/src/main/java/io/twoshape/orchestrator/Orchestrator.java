@@ -9,7 +9,6 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
-import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.api.StatusSummary;
@@ -54,17 +53,21 @@ final class Orchestrator {
   private final Gates gates;
   private final GoalRunner goals;
   private final SealDecider seals;
+  private final DelegationPlanner delegations;
   private final CommandQueue commands;
   private final StatusBuilder statusBuilder;
   private final UsageRecorder usage;
 
   private EventLoop.Timer tickTimer = () -> {};
   private int outstandingProposalCount;
+  private long voterMoveNanos;
   private long nextMembershipNanos;
+  private boolean delegated;
 
   Orchestrator(LeaderContext context, List<Table> initialTables) {
     this.context = context;
     this.initialTables = initialTables;
+    voterMoveNanos = context.loop().nanoTime();
     epochs = new EpochTracker(context);
     work = new WorkScheduler(context);
     voters = new ControlVoters(context.state(), context.group());
@@ -75,18 +78,20 @@ final class Orchestrator {
     cutoverGates = new CutoverGates(context, mirrorGate);
     quorums = new ControlQuorums(context);
     tracer = new CutoverTracer(context);
-    VoterMovePlanner voterMoves = new VoterMovePlanner(context, voters, quorums);
-    gates = new Gates(context, epochs, work, cutoverGates, quorums, voterMoves);
+    VotersGate votersGate = new VotersGate(context, voters, quorums);
+    delegations = new DelegationPlanner(context, voters, quorums, mirrorGate);
+    gates = new Gates(context, epochs, work, cutoverGates, quorums, votersGate);
     goals =
         new GoalRunner(
             context,
             epochs,
             gates,
             cutoverGates,
-            voterMoves,
+            votersGate,
+            delegations,
             quorums,
             tracer,
-            this::makeProgress,
+            this::proposeNextChanges,
             this::requestPoll);
     seals =
         new SealDecider(
@@ -139,7 +144,7 @@ final class Orchestrator {
       goals.recordPoll(request.id());
       context.goalDeadline().recordPoll(request);
     }
-    makeProgress();
+    proposeNextChanges();
   }
 
   CommandResult previewCommand(Command.Goal command, PlanInspection inspection) {
@@ -161,6 +166,12 @@ final class Orchestrator {
     return statusBuilder.buildSummary();
   }
 
+  void onDeciderReply(int senderId, DeciderMessage.Reply reply) {
+    delegations.onReply(senderId, reply);
+    seals.onDeciderReply(reply);
+    proposeNextChanges();
+  }
+
   private void onStateChanged() {
     tracer.onStateChanged();
     epochs.onStateChanged();
@@ -168,15 +179,27 @@ final class Orchestrator {
     seals.onStateChanged();
 
     goals.onStateChanged();
-    makeProgress();
+    boolean wasDelegated = delegated;
+    delegated = context.state().findDelegation() != null;
+    if (wasDelegated && !delegated) {
+      // The shards may have reported the decision before this log had it.
+      for (ShardStatus status : context.listStatuses(context.getEpoch().primarySite())) {
+        tracer.observeStatus(status);
+        epochs.observeStatus(status);
+      }
+    }
+    proposeNextChanges();
   }
 
   private void onStatus(ShardStatus status) {
     tracer.observeStatus(status);
     boolean due = epochs.observeStatus(status);
     due |= work.observeStatus(status);
+    if (context.getEpoch().sealed()) {
+      seals.abortIfRefused();
+    }
     if (due || goals.isBlockedBy(status)) {
-      makeProgress();
+      proposeNextChanges();
     }
   }
 
@@ -185,29 +208,31 @@ final class Orchestrator {
   }
 
   private void onTick() {
-    makeProgress();
-    boolean votersMoving = voters.isMoving() || context.getDecisionSite() == DecisionSite.TARGET;
+    proposeNextChanges();
+    boolean votersMoving = voters.isMoving();
     tickTimer =
         context
             .loop()
             .schedule(votersMoving ? VOTER_MOVE_TICK_INTERVAL : TICK_INTERVAL, this::onTick);
   }
 
-  private void makeProgress() {
+  private void proposeNextChanges() {
     cutoverGates.observeEpoch(epochs.isActive());
     mirrorGate.updateMirroring(goals::evaluateNextStep);
     work.setAwaited(goals.isAwaitingPausedWork());
     if (context.getEpoch().sealed()) {
+      voterMoveNanos =
+          context.loop().nanoTime() + context.shards().getClientRecoveryTime().toNanos();
       // Commands wait for the decision, so nothing can delay or reinterpret it.
       seals.handOverIfDrained();
     } else if (outstandingProposalCount == 0) {
       Stream.<Supplier<List<Change>>>of(
               this::planFirstEpoch,
-              tracer::findChanges,
+              tracer::planChanges,
               commands::acceptNextRequest,
-              () -> work.findChanges(epochs.isActive()),
-              goals::findChanges,
-              () -> work.getLosslessGate().findChanges(goals::evaluateNextStep),
+              () -> work.planChanges(epochs.isActive()),
+              goals::planChanges,
+              () -> work.getLosslessGate().planChanges(goals::evaluateNextStep),
               this::planMembership,
               this::planUsage)
           .map(Supplier::get)
@@ -249,12 +274,14 @@ final class Orchestrator {
 
   /** Every entry restarts a preflight, which may take longer than the interval between these. */
   private List<Change> planUsage() {
-    return (isOpeningSite() || goals.isAwaitingPreflight()) ? List.of() : usage.findChanges();
+    return (isOpeningSite() || goals.isAwaitingPreflight()) ? List.of() : usage.planChanges();
   }
 
   private void moveVotersOutsidePause() {
     if (!isOpeningSite()) {
-      voters.moveVoters();
+      if (context.loop().nanoTime() - voterMoveNanos >= 0) {
+        voters.moveVoters();
+      }
       quorums.probeNodesIfDue();
     }
   }

@@ -10,15 +10,16 @@ import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRefusedException;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.input.InvalidInputException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What compiling a command's plan, and asking the driver about it, has found.
  *
- * @param catalogTable the plan's table, if the database has a catalog
+ * @param catalogTables the plan's tables, if the database has a catalog
  */
-record PlanInspection(@Nullable Table catalogTable, @Nullable RuntimeException refusal) {
-  static final PlanInspection NONE = new PlanInspection(null, null);
+record PlanInspection(List<Table> catalogTables, @Nullable RuntimeException refusal) {
+  static final PlanInspection NONE = new PlanInspection(List.of(), null);
 
   /**
    * Call it off the event loop: the driver may block, and a process's first compilation loads the
@@ -26,33 +27,33 @@ record PlanInspection(@Nullable Table catalogTable, @Nullable RuntimeException r
    */
   static PlanInspection inspectPlan(Command.PlanChange change, Epoch epoch, DatabaseDriver driver) {
     try {
-      Plan plan = Plan.parse(change.fileName(), change.planText());
+      List<Plan> plans = Plan.parseTables(change.fileName(), change.planText());
       if (change instanceof Command.Amend) {
-        var _ = StepPlanner.planAmendment(plan, epoch);
+        var _ = StepPlanner.planAmendment(plans, epoch);
       } else if (Transitions.isMigrating(epoch)) {
         Transitions.requireIdle(epoch);
       }
-      Table catalogTable =
-          driver.inspectPlan(change.fileName(), change.planText(), epoch).orElse(null);
-      if (catalogTable == null && change instanceof Command.Start) {
-        var _ = plan.attach(plan.selectTable(epoch.tables()), epoch.number() + 1);
+      List<Table> catalogTables = driver.inspectPlan(change.fileName(), change.planText(), epoch);
+      if (catalogTables.isEmpty() && change instanceof Command.Start) {
+        var _ = StepPlanner.attachPlans(plans, List.of(), epoch);
       }
-      return new PlanInspection(catalogTable, null);
+      return new PlanInspection(catalogTables, null);
     } catch (RefusalException e) {
-      return new PlanInspection(null, new CommandRefusedException(String.valueOf(e.getMessage())));
+      return new PlanInspection(
+          List.of(), new CommandRefusedException(String.valueOf(e.getMessage())));
     } catch (IllegalTransitionException | InvalidInputException e) {
       // Without a catalog, the step planner repeats these checks at the epoch that counts.
-      return driver.getCapabilities().hasCatalog() ? new PlanInspection(null, e) : NONE;
+      return driver.getCapabilities().hasCatalog() ? new PlanInspection(List.of(), e) : NONE;
     } catch (RuntimeException e) {
-      return new PlanInspection(null, e);
+      return new PlanInspection(List.of(), e);
     }
   }
 
-  /** Returns {@code catalogTable}, or throws the refusal. */
-  @Nullable Table requireAccepted() {
+  /** Returns {@code catalogTables}, or throws the refusal. */
+  List<Table> requireAccepted() {
     if (refusal != null) {
       throw refusal;
     }
-    return catalogTable;
+    return catalogTables;
   }
 }

@@ -2,7 +2,7 @@ package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardDriver;
-import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.CutoverTrace;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -48,7 +48,7 @@ final class Preflight {
     if (state instanceof Idle) {
       state = new Requested(step);
       if (step.to().sealed()) {
-        tracer.startTimeline(CutoverTimeline.Event.PREFLIGHT_STARTED);
+        tracer.startTimeline(CutoverTrace.Event.PREFLIGHT_STARTED);
         quorumCheck.accept(() -> refreshStatuses(step));
       } else {
         shards.prepareTable(step.getTable(), () -> completeRequest(step));

@@ -6,6 +6,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
+import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.log.Change;
@@ -30,8 +31,10 @@ final class RecoveryPlanner {
     if (newest.number() > epoch.number()) {
       epoch = newest;
       changes.add(new Change.EpochChange(epoch, false));
-      Transitions.findChangingTable(newest)
-          .ifPresent(table -> changes.add(deriveScope(state, newest, table)));
+      List<Table> tables = Transitions.listChangingTables(newest);
+      if (!tables.isEmpty()) {
+        changes.add(deriveScope(state, newest, tables));
+      }
       if (goal != null) {
         changes.addAll(
             goal.finishWith(
@@ -40,7 +43,7 @@ final class RecoveryPlanner {
                         .formatted(newest.phase()),
                     false)));
       }
-    } else if (!epoch.sealed() && state.getVoterSite() != epoch.primarySite()) {
+    } else if (!epoch.sealed() && goal != null && mayHaveSealedAtTarget(goal, epoch)) {
       // The target may have logged the seal, and a silent node may hold it.
       epoch = Transitions.findNextSeal(epoch).orElse(epoch);
       changes.add(new Change.EpochChange(epoch, false));
@@ -50,6 +53,14 @@ final class RecoveryPlanner {
             new HistoryEntry(
                 timeMillis, LeaderContext.AUTOMATIC_OPERATOR, action, epoch.summarize(), null)));
     return changes;
+  }
+
+  /**
+   * The voters are at the target in a rollback that they have not followed, or after an upgrade.
+   */
+  private static boolean mayHaveSealedAtTarget(Goal goal, Epoch epoch) {
+    return goal.voterSite() == epoch.primarySite().getOther()
+        || (goal.command() instanceof Command.Rollback && epoch.phase() == Phase.SITE_CUTOVER);
   }
 
   /** The log's results hold only if it lacks nothing but cutovers. A purge starts by itself. */
@@ -69,9 +80,10 @@ final class RecoveryPlanner {
         : cleared;
   }
 
-  private static Change.Scope deriveScope(ControlState state, Epoch newest, Table table) {
-    Migration migration = Objects.requireNonNull(table.migration());
-    Site target = Plan.parse(migration.planName(), migration.planText()).targetSite();
+  private static Change.Scope deriveScope(ControlState state, Epoch newest, List<Table> tables) {
+    Migration migration = Objects.requireNonNull(tables.getFirst().migration());
+    Site target =
+        Plan.parseTables(migration.planName(), migration.planText()).getFirst().targetSite();
     Epoch logged = state.getEpoch();
     Change.Scope running = Transitions.isMigrating(logged) ? state.getScope() : null;
     // A plan may name the site that was already primary.
@@ -83,7 +95,7 @@ final class RecoveryPlanner {
                     || (running != null && running.targetSite() == target));
     return movesSite && newest.replicating()
         ? new Change.Scope(
-            table, target, running == null ? logged.replicating() : running.replicatedBefore())
-        : new Change.Scope(table, null, newest.replicating());
+            tables, target, running == null ? logged.replicating() : running.replicatedBefore())
+        : new Change.Scope(tables, null, newest.replicating());
   }
 }

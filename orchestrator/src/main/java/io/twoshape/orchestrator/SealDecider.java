@@ -4,7 +4,7 @@ import com.google.common.collect.Comparators;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.CutoverTrace;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
@@ -12,13 +12,15 @@ import io.twoshape.orchestrator.log.Goal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each seal. The handover and the abort are proposed independently, and the log's
- * compare-and-set lets the first one win.
+ * compare-and-set lets the first one win. For a delegated seal, it only records the decision.
  */
-final class SealDecider {
+final class SealDecider implements PendingDelegation.Recorder {
   private static final Duration EXTENSION_INTERVAL = Duration.ofMillis(25);
 
   private final LeaderContext context;
@@ -27,8 +29,10 @@ final class SealDecider {
   private final DrainTimeouts drainTimeouts;
   private final Consumer<List<Change>> proposer;
   private EventLoop.Timer deadline = () -> {};
+  private @Nullable PendingDelegation delegation;
   private long observedEpoch;
   private boolean handoverProposed;
+  private boolean refusalHandled;
 
   SealDecider(
       LeaderContext context,
@@ -48,8 +52,11 @@ final class SealDecider {
    * A new leader cannot know for how long writes have been paused, so it does not wait for a drain.
    */
   void abortInheritedSeal() {
+    if (context.state().findDelegation() != null) {
+      delegation = new PendingDelegation(context, epochs, this);
+    }
     if (context.getEpoch().sealed()) {
-      proposeAbort("the control leader changed");
+      abortSeal("the control leader changed");
     }
   }
 
@@ -60,16 +67,41 @@ final class SealDecider {
     }
     observedEpoch = epoch.number();
     handoverProposed = false;
-    deadline.cancel();
-    if (epoch.sealed()) {
-      Duration timeout = drainTimeouts.startSeal();
-      long sealNanos = context.loop().nanoTime();
-      deadline = context.loop().schedule(timeout, () -> extendOrAbort(timeout, sealNanos));
+    refusalHandled = false;
+    close();
+    if (context.state().findDelegation() != null) {
+      delegation = new PendingDelegation(context, epochs, this);
+      delegation.startQueries();
+      // The seal reaches the source by way of the decider.
+      deadline =
+          context
+              .loop()
+              .schedule(context.shards().getLinkRoundTrip().multipliedBy(2), this::startTimeout);
+    } else if (epoch.sealed()) {
+      startTimeout();
+    }
+  }
+
+  private void startTimeout() {
+    Duration timeout = drainTimeouts.startSeal();
+    long sealNanos = context.loop().nanoTime();
+    deadline = context.loop().schedule(timeout, () -> extendOrAbort(timeout, sealNanos));
+  }
+
+  /** Only its decider or a refusal can abort a delegated seal. */
+  private void abortSeal(String reason) {
+    if (delegation == null) {
+      recordAbort(reason);
+    } else {
+      delegation.withdrawDelegation(reason);
     }
   }
 
   private void extendOrAbort(Duration age, long sealNanos) {
-    if (drainTimeouts.tryExtendSeal(age)) {
+    boolean extended =
+        (delegation == null || delegation.isDeciderPublishingSeal())
+            && drainTimeouts.tryExtendSeal(age);
+    if (extended || (delegation != null && drainTimeouts.isDrainEnding(age))) {
       Duration nextAge = age.plus(EXTENSION_INTERVAL);
       deadline =
           context
@@ -80,7 +112,7 @@ final class SealDecider {
                       nextAge.minusNanos(context.loop().computeElapsedNanos(sealNanos))),
                   () -> extendOrAbort(nextAge, sealNanos));
     } else {
-      proposeAbort(
+      abortSeal(
           "after "
               + age.toMillis()
               + " ms, "
@@ -90,25 +122,48 @@ final class SealDecider {
   }
 
   void handOverIfDrained() {
-    if (!handoverProposed && epochs.isDrained()) {
+    if (delegation == null && !handoverProposed && epochs.isDrained()) {
       handoverProposed = true;
-      proposer.accept(
-          createDecision(
-              new Transition.HandOver(), "", context.state().getCutovers().add(1, 0, 0)));
+      recordHandover();
+    }
+  }
+
+  void onDeciderReply(DeciderMessage.Reply reply) {
+    if (delegation != null) {
+      delegation.onReply(reply);
+    }
+  }
+
+  void abortIfRefused() {
+    Optional<String> refusal = context.shards().findSealRefusal();
+    if (delegation == null && !refusalHandled && refusal.isPresent()) {
+      refusalHandled = true;
+      recordAbort(refusal.get());
     }
   }
 
   void close() {
     deadline.cancel();
+    if (delegation != null) {
+      delegation.close();
+      delegation = null;
+    }
   }
 
-  private void proposeAbort(String reason) {
+  @Override
+  public void recordHandover() {
+    proposer.accept(
+        createDecision(new Transition.HandOver(), "", context.state().getCutovers().add(1, 0, 0)));
+  }
+
+  @Override
+  public void recordAbort(String reason) {
     List<Change> changes =
         createDecision(
             new Transition.Abort(), ": " + reason, context.state().getCutovers().add(0, 1, 0));
     Goal goal = context.state().getGoal();
     if (goal != null) {
-      changes.add(new Change.GoalChange(goal.countAbort().endVoterMove()));
+      changes.add(new Change.GoalChange(goal.countAbort()));
     }
     proposer.accept(changes);
   }
@@ -116,7 +171,7 @@ final class SealDecider {
   private List<Change> createDecision(
       Transition transition, String detail, Status.Cutovers switches) {
     Step step = new Step(transition, context.getEpoch());
-    tracer.recordEvent(CutoverTimeline.Event.DECISION_PROPOSED);
+    tracer.recordEvent(CutoverTrace.Event.DECISION_PROPOSED);
     HistoryEntry entry =
         context
             .createEvent(

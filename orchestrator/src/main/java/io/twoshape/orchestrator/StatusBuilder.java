@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ final class StatusBuilder {
   void sampleProgress() {
     if (Transitions.findChangingTable(state.getEpoch()).isPresent()) {
       var _ = workReporter.summarizeWork();
+      var _ = workReporter.listShardProgress();
     }
   }
 
@@ -90,6 +92,7 @@ final class StatusBuilder {
         context.shards().getShapeUsage(),
         context.shards().getTraffic(),
         context.driver().listStatistics(),
+        workReporter.listShardProgress(),
         listProblems());
   }
 
@@ -123,12 +126,11 @@ final class StatusBuilder {
   private boolean isUndone(Change.Scope scope) {
     return state.getEpoch().phase() == Phase.BASELINE
         && state.getEpoch().tables().stream()
-            .filter(table -> table.id() == scope.table().id())
+            .filter(table -> scope.listTables().stream().anyMatch(each -> each.id() == table.id()))
             .noneMatch(Table::hasTwoReadableShapes);
   }
 
-  private Status.MigrationInfo describeMigration(Change.Scope scope) {
-    Table table = scope.table();
+  private static Status.MigratedTable describeTable(Table table) {
     Migration migration = Objects.requireNonNull(table.migration());
     List<String> deletedColumns =
         table.shape().columns().stream()
@@ -138,6 +140,31 @@ final class StatusBuilder {
                         .noneMatch(kept -> kept.id() == column.id()))
             .map(Column::name)
             .toList();
+    List<String> replacedColumns =
+        migration.target().columns().stream()
+            .map(Column::name)
+            .filter(deletedColumns::contains)
+            .toList();
+    return new Status.MigratedTable(
+        table.name(),
+        table.shape().name(),
+        migration.target().name(),
+        deletedColumns,
+        replacedColumns);
+  }
+
+  private Status.MigrationInfo describeMigration(Change.Scope scope) {
+    Table table = scope.table();
+    Migration migration = Objects.requireNonNull(table.migration());
+    List<Status.MigratedTable> tables =
+        scope.listTables().stream().map(StatusBuilder::describeTable).toList();
+    Map<String, Integer> translatorVersions = new TreeMap<>();
+    scope
+        .listTables()
+        .forEach(
+            each ->
+                translatorVersions.putAll(
+                    Objects.requireNonNull(each.migration()).translatorVersions()));
     boolean finished =
         state.getEpoch().phase() == Phase.CONTRACT && !Transitions.isPurging(state.getEpoch());
     Table current = state.getEpoch().findTable(table.name());
@@ -147,13 +174,14 @@ final class StatusBuilder {
         table.shape().name(),
         migration.target().name(),
         scope.targetSite(),
-        deletedColumns,
-        migration.translatorVersions(),
+        tables.getFirst().contractDeletes(),
+        translatorVersions,
         finished,
         Transitions.isOldShapeDisabled(state.getEpoch()),
         context.driver().getCapabilities().hasCatalog()
             && current != null
-            && current.needsCleanup());
+            && current.needsCleanup(),
+        tables);
   }
 
   private long computeWorstLag() {

@@ -5,8 +5,12 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Migration;
+import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** One planned transition. */
 record Step(Transition transition, Epoch from, Epoch to) {
@@ -14,7 +18,12 @@ record Step(Transition transition, Epoch from, Epoch to) {
     this(transition, from, Transitions.applyTransition(from, transition));
   }
 
-  /** Returns the table that is migrated or purged after this step. */
+  /** Returns the tables that are migrated or purged after this step. */
+  List<Table> listTables() {
+    return Transitions.listChangingTables(to);
+  }
+
+  /** Returns the first of {@link #listTables}. */
   Table getTable() {
     return Transitions.findChangingTable(to).orElseThrow();
   }
@@ -67,25 +76,35 @@ record Step(Transition transition, Epoch from, Epoch to) {
       case Transition.CreateTables create ->
           "create tables " + create.tables().stream().map(Table::name).toList();
       case Transition.Expand _ ->
-          "expand table " + getTable().name() + " with plan " + getMigration().planName();
+          "expand " + formatNames(listTables()) + " with plan " + getMigration().planName();
       case Transition.Amend _ ->
-          "amend table " + getTable().name() + " with plan " + getMigration().planName();
+          "amend " + formatNames(listTables()) + " with plan " + getMigration().planName();
       case Transition.Advance _ -> "advance to " + to.phaseAfterHandover() + seal;
       case Transition.Rollback _ -> "roll back to " + to.phaseAfterHandover() + seal;
       case Transition.HandOver _ -> "hand over to site " + to.primarySite();
       case Transition.Abort _ -> "abort the cutover and reopen site " + to.primarySite();
-      case Transition.Discard _ ->
-          "discard shape " + getMigration().target().name() + " of table " + getTable().name();
-      case Transition.DisableOldShape _ -> "disable " + describeOldShape();
-      case Transition.EnableOldShape _ -> "enable " + describeOldShape();
+      case Transition.Discard _ -> "discard " + describeShapes(Step::getTargetShape);
+      case Transition.DisableOldShape _ -> "disable " + describeShapes(Table::shape);
+      case Transition.EnableOldShape _ -> "enable " + describeShapes(Table::shape);
       case Transition.Cleanup cleanup ->
-          "clean up table " + Transitions.selectCleanupTable(from, cleanup.table()).name();
+          "clean up " + formatNames(Transitions.selectCleanupTables(from, cleanup.table()));
       case Transition.FinishPurge _ -> "finish the purge";
       case Transition.Detach _ -> "detach site " + to.primarySite().getOther();
     };
   }
 
-  private String describeOldShape() {
-    return "shape " + getTable().shape().name() + " of table " + getTable().name();
+  static Shape getTargetShape(Table table) {
+    return Objects.requireNonNull(table.migration()).target();
+  }
+
+  private static String formatNames(List<Table> tables) {
+    return (tables.size() == 1 ? "table " : "tables ")
+        + tables.stream().map(Table::name).collect(Collectors.joining(", "));
+  }
+
+  private String describeShapes(Function<Table, Shape> selectShape) {
+    return listTables().stream()
+        .map(table -> "shape " + selectShape.apply(table).name() + " of table " + table.name())
+        .collect(Collectors.joining(", "));
   }
 }

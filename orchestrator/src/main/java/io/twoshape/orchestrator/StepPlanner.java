@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,16 +37,16 @@ final class StepPlanner {
 
   private final ControlState state;
 
-  private final @Nullable Table catalogTable;
+  private final List<Table> catalogTables;
 
   StepPlanner(ControlState state) {
-    this(state, state.getCatalogTable());
+    this(state, state.getCatalogTables());
   }
 
-  /** A plan applies to {@code catalogTable} or, if that is null, to its table in the epoch. */
-  StepPlanner(ControlState state, @Nullable Table catalogTable) {
+  /** A plan applies to {@code catalogTables} or, without any, to its table in the epoch. */
+  StepPlanner(ControlState state, List<Table> catalogTables) {
     this.state = state;
-    this.catalogTable = catalogTable;
+    this.catalogTables = catalogTables;
   }
 
   /**
@@ -90,9 +89,11 @@ final class StepPlanner {
     boolean movesSite = scope != null && scope.targetSite() != null;
     return switch (resolveTarget(command)) {
       case Command.Start start ->
-          List.of(checkSize(planExpand(Plan.parse(start.fileName(), start.planText()))));
+          List.of(checkSize(planExpand(Plan.parseTables(start.fileName(), start.planText()))));
       case Command.Amend amend ->
-          List.of(checkSize(planAmendment(Plan.parse(amend.fileName(), amend.planText()), epoch)));
+          List.of(
+              checkSize(
+                  planAmendment(Plan.parseTables(amend.fileName(), amend.planText()), epoch)));
       case Command.Advance advance ->
           planPath(
               new Transition.Advance(movesSite, advance.acceptLoss()),
@@ -128,7 +129,8 @@ final class StepPlanner {
         : epoch;
   }
 
-  private Step planExpand(Plan plan) {
+  private Step planExpand(List<Plan> plans) {
+    Plan plan = plans.getFirst();
     Epoch from = getEpochAfterPurge();
     Transitions.requireIdle(from);
     boolean movesSite = plan.targetSite() == from.primarySite().getOther();
@@ -137,19 +139,26 @@ final class StepPlanner {
           from,
           "site " + from.primarySite() + " is already primary, and the plan has no operations");
     }
-    Transition expand =
-        new Transition.Expand(
-            plan.attach(
-                plan.selectTable(catalogTable == null ? from.tables() : List.of(catalogTable)),
-                from.number() + 1),
-            movesSite);
-    return new Step(expand, from);
+    return new Step(
+        new Transition.Expand(attachPlans(plans, catalogTables, from), movesSite), from);
   }
 
-  static Step planAmendment(Plan plan, Epoch from) {
+  static List<Table> attachPlans(List<Plan> plans, List<Table> catalogTables, Epoch from) {
+    if (catalogTables.isEmpty()) {
+      Plan plan = Plan.requireOneTable(plans);
+      return List.of(plan.attach(plan.selectTable(from.tables()), from.number() + 1));
+    }
+    return plans.stream()
+        .map(plan -> plan.attach(plan.selectTable(catalogTables), from.number() + 1))
+        .toList();
+  }
+
+  static Step planAmendment(List<Plan> plans, Epoch from) {
     Transitions.requireMigrating(from);
-    Table current = Transitions.findChangingTable(from).orElseThrow();
-    return new Step(new Transition.Amend(plan.amend(current, from.number() + 1)), from);
+    return new Step(
+        new Transition.Amend(
+            Plan.amendTables(plans, Transitions.listChangingTables(from), from.number() + 1)),
+        from);
   }
 
   private List<Step> planPath(Transition transition, Phase target) {

@@ -37,7 +37,7 @@ final class UsageRecorder {
                 .toList());
   }
 
-  List<Change> findChanges() {
+  List<Change> planChanges() {
     if (context.loop().nanoTime() - nextScanNanos < 0) {
       return List.of();
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Sums the shards' background work for the status, and estimates when it ends. */
 final class WorkReporter {
@@ -60,7 +61,7 @@ final class WorkReporter {
                 .orElse("");
     return new Status.BackgroundWork(
         summarizeCopy(shards, byteCount),
-        summarizeBackfill(work, rewrite),
+        summarizeBackfill(work, rewrite, rewrites.stream().anyMatch(this::isRewriting)),
         summarizeVerification(work, shards, rowCount),
         summarizePurge(rewrite),
         pacing.paused(),
@@ -76,6 +77,54 @@ final class WorkReporter {
         scheduler.getLosslessGate().countLossyRows(),
         work.verdict() != null ? work.verdict().untranslatableCount() : Status.UNKNOWN,
         work.getMismatch());
+  }
+
+  List<Status.ShardProgress> listShardProgress() {
+    return context.listStatuses(context.getEpoch().primarySite()).stream()
+        .map(
+            shard ->
+                new Status.ShardProgress(shard.shard(), computeLagMillis(shard), findTask(shard)))
+        .toList();
+  }
+
+  private long computeLagMillis(ShardStatus shard) {
+    long lagMillis = shard.replication().lagMillis();
+    return context.getEpoch().replicating() && lagMillis != ShardStatus.Replication.LAG_UNKNOWN
+        ? lagMillis
+        : Status.UNKNOWN;
+  }
+
+  /** Returns the first of the shard's running tasks, which the others wait for. */
+  private Status.@Nullable Task findTask(ShardStatus shard) {
+    WorkState state = context.state().getWork();
+    ShardStatus.Work work = shard.work();
+    if (isRewriting(work.rewrite())) {
+      String name = Transitions.isPurging(context.getEpoch()) ? "purge" : "backfill";
+      return estimateTask(shard, name, work.rewrite().scannedCount(), work.tableRowCount());
+    }
+    if (shard.replication().state() == ShardStatus.Replication.State.COPYING) {
+      return estimateTask(shard, "copy", shard.replication().copiedBytes(), work.estimatedBytes());
+    }
+    ShardStatus.Verification verification = work.verification();
+    if (verification.id() != 0
+        && verification.id() == state.verificationId()
+        && !verification.done()) {
+      return estimateTask(shard, "verification", verification.checkedCount(), work.rowCount());
+    }
+    return null;
+  }
+
+  /** PostgreSQL converts its rows before the backfill is ordered, and so without an id. */
+  private boolean isRewriting(ShardStatus.Rewrite rewrite) {
+    return !rewrite.done()
+        && rewrite.id() == context.state().getWork().rewriteId()
+        && (rewrite.id() != 0 || rewrite.scannedCount() > 0);
+  }
+
+  private Status.Task estimateTask(
+      ShardStatus shard, String name, long completedCount, long estimatedTotal) {
+    return new Status.Task(
+        name, estimateProgress(name + " " + shard.shard(), completedCount, estimatedTotal));
   }
 
   /** A shard that is down still has its rows and its progress. */
@@ -106,12 +155,15 @@ final class WorkReporter {
         byteCount);
   }
 
-  private Progress summarizeBackfill(WorkState work, Progress rewrite) {
+  private Progress summarizeBackfill(WorkState work, Progress rewrite, boolean isRewriting) {
     if (work.backfill() != null) {
       return createDone(work.backfill().scannedCount());
     }
-    if (work.rewriteId() == 0 || !Transitions.isMigrating(context.getEpoch())) {
+    if (!Transitions.isMigrating(context.getEpoch())) {
       return createNotStarted(rewrite.totalCount());
+    }
+    if (work.rewriteId() == 0) {
+      return isRewriting ? rewrite : createNotStarted(rewrite.totalCount());
     }
     return scheduler.isRewritten() ? createDone(rewrite.completedCount()) : rewrite;
   }
@@ -154,8 +206,9 @@ final class WorkReporter {
     long totalCount = Math.max(estimatedTotal, completedCount);
     long recentCount = completedCount - samples.getFirst().completedCount();
     double recentSeconds = (now - samples.getFirst().nanos()) / 1e9;
+    // A task that has passed its estimate is not about to end.
     long etaSeconds =
-        recentCount == 0
+        recentCount == 0 || completedCount >= estimatedTotal
             ? Status.UNKNOWN
             : (long) Math.ceil(recentSeconds * (totalCount - completedCount) / recentCount);
     return new Progress(Progress.State.RUNNING, completedCount, totalCount, etaSeconds);

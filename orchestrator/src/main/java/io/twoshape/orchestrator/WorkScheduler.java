@@ -123,7 +123,7 @@ final class WorkScheduler {
         .shards()
         .assignWork(
             new WorkOrder(
-                state.getEpoch().number(),
+                state.getPublishedEpoch().number(),
                 work.tableId(),
                 rewriteId,
                 work.verificationId(),
@@ -150,7 +150,7 @@ final class WorkScheduler {
     return due;
   }
 
-  List<Change> findChanges(boolean epochActive) {
+  List<Change> planChanges(boolean epochActive) {
     WorkState work = state.getWork();
     boolean purging = Transitions.isPurging(state.getEpoch());
     if (firstMismatch != null && firstMismatch.id() == work.verificationId() && !hasVerdict(work)) {
@@ -388,7 +388,7 @@ final class WorkScheduler {
     }
     if (work.verificationId() != 0 && !hasVerdict(work)) {
       WorkState.Verdict verdict =
-          Verdicts.combineResults(work.verificationId(), verified.getAcknowledgements());
+          VerificationSummary.combineResults(work.verificationId(), verified.getAcknowledgements());
       finished = finished.withVerdict(verdict);
       changes.add(context.createAutomaticEvent(verdict.formatResult()));
     }

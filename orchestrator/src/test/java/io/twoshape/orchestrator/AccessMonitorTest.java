@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseProbe;
+import io.twoshape.core.driver.DatabaseProbe.Database;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.access.AccessMonitor;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,8 @@ final class AccessMonitorTest {
   private final ControlCluster cluster = new ControlCluster(1);
   private final Set<Integer> probingIds = new HashSet<>();
   private final Set<Integer> confirmingIds = new HashSet<>();
+  private final Set<Database> probedDatabases = new HashSet<>();
+  private final List<Database> busyDatabases = new ArrayList<>();
   private BiPredicate<Integer, Site> isRouteBroken = (_, _) -> false;
   private int leaderId;
   private long term;
@@ -39,6 +43,31 @@ final class AccessMonitorTest {
     cluster.runForSeconds(30);
     assertThat(probingIds).isEmpty();
     assertThat(confirmingIds).isEmpty();
+  }
+
+  @Test
+  void busyDatabasesThatAnswerInTurnAreNotProbed() {
+    for (int shard = 0; shard < ScriptedStore.SHARD_COUNT; shard++) {
+      for (Site site : Site.values()) {
+        busyDatabases.add(new Database(site, shard));
+      }
+    }
+    while (!busyDatabases.isEmpty()) {
+      cluster.world.runFor(Duration.ofMillis(200));
+      busyDatabases.removeFirst();
+    }
+    assertThat(probingIds).isEmpty();
+  }
+
+  @Test
+  void firstRoundProbesOnlySomeOfTheBusyDatabases() {
+    for (int shard = 0; shard < ScriptedStore.SHARD_COUNT; shard++) {
+      busyDatabases.add(new Database(Site.A, shard));
+    }
+    cluster.runForSeconds(1);
+    assertThat(probedDatabases).isNotEmpty().hasSizeLessThan(busyDatabases.size());
+    cluster.runForSeconds(2);
+    assertThat(probedDatabases).containsAll(busyDatabases);
   }
 
   @Test
@@ -101,12 +130,15 @@ final class AccessMonitorTest {
         member.process.getNetwork(),
         member.node,
         (site, shard) ->
-            isRouteBroken.test(nodeId, site) ? null : member.driver.getStatus(site, shard),
+            isRouteBroken.test(nodeId, site) || busyDatabases.contains(new Database(site, shard))
+                ? null
+                : member.driver.getStatus(site, shard),
         new DatabaseProbe() {
           @Override
           public void findUnreachable(
               List<Database> databases, Duration timeout, Consumer<List<Database>> onUnreachable) {
             probingIds.add(nodeId);
+            probedDatabases.addAll(databases);
             List<Database> unreachable =
                 databases.stream().filter(each -> isRouteBroken.test(nodeId, each.site())).toList();
             member

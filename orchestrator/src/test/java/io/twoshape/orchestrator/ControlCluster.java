@@ -2,6 +2,7 @@ package io.twoshape.orchestrator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -15,6 +16,7 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.plan.SchemaFile;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.MultiRaft;
+import io.twoshape.raft.RaftGroup;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.simruntime.SimDisk;
@@ -32,7 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Six real control nodes on the simulated runtime, which steer a {@link ScriptedStore}. */
+/** Six real control nodes on the simulated runtime, which control a {@link ScriptedStore}. */
 final class ControlCluster {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
   static final ControlSettings SETTINGS =
@@ -52,6 +54,7 @@ final class ControlCluster {
     SimProcess process;
     ScriptedDriver driver;
     ControlNode node;
+    RaftGroup group;
 
     Member(NodeInfo info) {
       this.info = info;
@@ -273,6 +276,19 @@ final class ControlCluster {
         .findFirst();
   }
 
+  /** Returns {@code raft}, with the group that it opens stored in {@code member}. */
+  private static RaftHost captureGroup(RaftHost raft, Member member) {
+    return Reflection.newProxy(
+        RaftHost.class,
+        (_, method, arguments) -> {
+          Object result = method.invoke(raft, arguments);
+          if (result instanceof RaftGroup group) {
+            member.group = group;
+          }
+          return result;
+        });
+  }
+
   private void startMember(Member member, boolean bootstrap) {
     SimProcess process = world.startNode(member.info.id(), member.info.site());
     member.process = process;
@@ -298,7 +314,7 @@ final class ControlCluster {
                       SETTINGS,
                       process.getLoop(),
                       member.stateDisk,
-                      raft,
+                      captureGroup(raft, member),
                       member.driver,
                       new StoreDriver(
                           member.driver,

@@ -14,21 +14,14 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.simruntime.MessageFilter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.NullSource;
 
-/**
- * The scripted store fails any test in which both sites are writable. Each test runs with the
- * default decision site, which is the source, and with the target.
- */
-@ParameterizedClass
-@NullSource
-@EnumSource(value = DecisionSite.class, names = "TARGET")
+/** The scripted store fails any test in which both sites are writable. */
 class CutoverTest {
 
   private static final Duration PAUSE_MAX = Duration.ofSeconds(2);
@@ -45,16 +38,9 @@ class CutoverTest {
 
   private final ControlCluster cluster = new ControlCluster(2);
   private final ScriptedStore store = cluster.store;
-  private final boolean decidesAtSource;
-  private final Command.Advance cutoverCommand;
-  private final Command.Rollback rollbackCommand;
+  private final Command.Advance cutoverCommand = new Command.Advance(Phase.SITE_CUTOVER, true);
+  private final Command.Rollback rollbackCommand = new Command.Rollback(Phase.READ_FLIP, true);
   private long sealNumber;
-
-  CutoverTest(DecisionSite decideAt) {
-    decidesAtSource = decideAt != DecisionSite.TARGET;
-    cutoverCommand = new Command.Advance(Phase.SITE_CUTOVER, true).withDecisionSite(decideAt);
-    rollbackCommand = new Command.Rollback(Phase.READ_FLIP, true).withDecisionSite(decideAt);
-  }
 
   @BeforeEach
   void enterReadFlip() {
@@ -77,6 +63,16 @@ class CutoverTest {
                 .distinct())
         .hasSize(1);
     cluster.awaitVoters(4, 5, 6);
+  }
+
+  @Test
+  void refusedSealIsAbortedWithItsReasonBeforeTheDrainTimeout() {
+    store.getShard(Site.B, 1).stallsAt = Epoch::sealed;
+    store.sealRefusal = Optional.of("the catalogs differ");
+
+    cluster.assertRefused(
+        new CommandRequest("id", "alice", CommandRequest.ANY_EPOCH, cutoverCommand, 0, 25_000),
+        "the catalogs differ");
   }
 
   @ParameterizedTest
@@ -252,7 +248,7 @@ class CutoverTest {
     CommandRequest rollback = cluster.assertBlocked(rollbackCommand, "epoch-active");
 
     assertThat(cluster.getLeader().node.getGroupStatus().membership().voters())
-        .containsExactlyInAnyOrderElementsOf(decidesAtSource ? List.of(1, 2, 3) : List.of(4, 5, 6));
+        .containsExactlyInAnyOrderElementsOf(List.of(1, 2, 3));
     store.releaseShards();
     cluster.assertDone(rollback);
     assertThat(store.committedEpochs.get(sealNumber + 2).sealed()).isTrue();
@@ -264,13 +260,7 @@ class CutoverTest {
     runToCrashPoint(CrashPoint.SEAL_COMMITTED);
     cluster.world.getNetwork().setSiteLinkCut(true);
     cluster.assertDone(request);
-    if (decidesAtSource) {
-      cluster.assertBlocked(
-          rollbackCommand.withDecisionSite(DecisionSite.SOURCE), "control-voters");
-    } else {
-      cluster.awaitVoters(4, 5, 6);
-      cluster.startCommand(rollbackCommand);
-    }
+    cluster.assertBlocked(rollbackCommand.withDecisionSite(DecisionSite.SOURCE), "control-voters");
 
     cluster.world.getNetwork().setSiteLinkCut(false);
     cluster.waitUntil(() -> cluster.getEpoch().sealed());

@@ -3,28 +3,29 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.MirrorReport;
-import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
-import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.CutoverTrace;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
+import io.twoshape.orchestrator.log.Change;
+import io.twoshape.orchestrator.log.ControlLog;
+import io.twoshape.orchestrator.log.Goal;
 import io.twoshape.raft.GroupStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Where the control voters are before, during and after a cutover, and the gates on its rollback.
@@ -33,13 +34,6 @@ class DecisionSiteTest {
   private static final Command.Advance CUTOVER =
       new Command.Advance(Phase.SITE_CUTOVER, false).withDecisionSite(DecisionSite.TARGET);
   private static final Command.Rollback ROLLBACK = new Command.Rollback(Phase.READ_FLIP, false);
-
-  enum Interruption {
-    CANCEL,
-    PAUSE,
-    REPLACEMENT,
-    CLOSED_GATE
-  }
 
   private final ControlCluster cluster = new ControlCluster(5);
   private final ScriptedStore store = cluster.store;
@@ -50,99 +44,50 @@ class DecisionSiteTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, , SOURCE", "200, TARGET, TARGET", "0, SOURCE, SOURCE"})
-  void sourceDecidesUnlessTheOperatorChoosesTheTarget(
-      long lagMillis, DecisionSite option, DecisionSite expectedSite) {
-    store.getShard(Site.A, 5).lagMillis = lagMillis;
+  @NullSource
+  @EnumSource
+  void sourceDecidesIfTheDriverCannotDelegate(DecisionSite option) {
     CommandRequest request = cluster.startCommand(CUTOVER.withDecisionSite(option));
     cluster.waitUntil(() -> cluster.getEpoch().sealed());
 
     GroupStatus group = cluster.getLeader().node.getGroupStatus();
     assertThat(group.changingMembership()).isFalse();
-    assertThat(group.membership().voters())
-        .containsExactlyInAnyOrderElementsOf(
-            expectedSite == DecisionSite.SOURCE ? List.of(1, 2, 3) : List.of(4, 5, 6));
-    cluster.assertDone(request);
-    assertThat(listDecisionSites()).containsExactly(expectedSite);
-  }
-
-  @Test
-  void mirroringEndsBeforeTheMoveAndIsNotRepeatedAfterIt() {
-    var latencies = new MirrorStatistics.Latencies(100, 0, 0, null, 0);
-    store.mirrorReports =
-        List.of(new MirrorReport("app", new MirrorStatistics(1, latencies, latencies, 0, false)));
-    CommandRequest request = cluster.startCommand(CUTOVER);
-    cluster.waitUntil(() -> store.mirroring);
-    cluster.waitUntil(this::isMoveUnderway);
-    assertThat(store.mirroring).isFalse();
-    store.mirrorReports = null;
-
-    cluster.assertDone(request);
-    assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET);
-  }
-
-  @Test
-  void moveDoesNotRestartTheCutoverInterval() {
-    cluster.startCommand(CUTOVER);
-    cluster.awaitVoters(4, 5, 6);
-    cluster.world.runFor(Duration.ofMillis(200));
-
-    assertThat(cluster.getEpoch().primarySite()).isEqualTo(Site.B);
-  }
-
-  static Stream<Arguments> listInterruptions() {
-    return Stream.of(Interruption.values())
-        .flatMap(kind -> Stream.of(Arguments.of(kind, false), Arguments.of(kind, true)));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listInterruptions")
-  void votersReturnIfNoSealFollows(Interruption interruption, boolean leaderCrashes) {
-    cluster.startCommand(CUTOVER);
-    cluster.waitUntil(this::isMoveUnderway);
-    long moveStartNanos = cluster.world.nanoTime();
-    store.reversePathBlocked = true;
-    cluster.awaitVoters(4, 5, 6);
-    switch (interruption) {
-      case CANCEL -> cluster.runCommand(new Command.Cancel());
-      case PAUSE -> cluster.runCommand(new Command.Pause());
-      case REPLACEMENT -> cluster.runCommand(new Command.Rollback(Phase.BACKFILL, false));
-      case CLOSED_GATE -> cluster.runForSeconds(3);
-    }
-    if (leaderCrashes) {
-      cluster.getLeader().process.crash();
-    }
-
-    cluster.awaitVoters(1, 2, 3);
-
-    assertThat(Duration.ofNanos(cluster.world.nanoTime() - moveStartNanos))
-        .isLessThan(Duration.ofSeconds(interruption == Interruption.CLOSED_GATE ? 6 : 3));
-    assertThat(listDecisionSites()).isEmpty();
-  }
-
-  @Test
-  void moveThatTimedOutIsNotRepeated() {
-    CommandRequest request = cluster.startCommand(CUTOVER);
-    cluster.waitUntil(this::isMoveUnderway);
-    store.reversePathBlocked = true;
-    cluster.runForSeconds(7);
-    store.reversePathBlocked = false;
-
+    assertThat(group.membership().voters()).containsExactlyInAnyOrder(1, 2, 3);
     cluster.assertDone(request);
     assertThat(listDecisionSites()).containsExactly(DecisionSite.SOURCE);
   }
 
-  @Test
-  void abortedCutoverIsRetriedAtTheSource() {
-    store.getShard(Site.B, 3).stallsAt = Epoch::sealed;
-    CommandRequest request = cluster.startCommand(CUTOVER.withDecisionSite(DecisionSite.TARGET));
+  /** Releases before 0.4.0 moved the voters to the target first, and stored that in the goal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void goalOfAnEarlierReleaseWithMovedVotersFinishes(boolean sealed) {
+    CommandRequest request = cluster.startCommand(CUTOVER);
     cluster.waitUntil(() -> cluster.getEpoch().sealed());
-    cluster.world.runFor(Duration.ofMillis(520));
-    assertThat(cluster.getEpoch().sealed()).isFalse();
-    store.releaseShards();
-
+    cluster.members.subList(3, 6).forEach(member -> member.process.crash());
     cluster.assertDone(request);
-    assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET, DecisionSite.SOURCE);
+    Epoch epoch = cluster.getEpoch();
+    Command.Rollback rollback = ROLLBACK.withDecisionSite(DecisionSite.TARGET);
+    List<Change> changes =
+        new ArrayList<>(
+            List.of(
+                new Change.GoalChange(
+                    new Goal("old", "alice", rollback, sealed, false, 0, false, 0, Site.A, 1))));
+    if (sealed) {
+      changes.add(new Change.EpochChange(Transitions.findNextSeal(epoch).orElseThrow(), false));
+    }
+    ControlCluster.Member leader = cluster.getLeader();
+    leader
+        .process
+        .getLoop()
+        .execute(() -> leader.group.propose(ControlLog.encodeEntry(epoch.number(), changes)));
+    cluster.waitUntil(() -> !cluster.getStatus().goal().isEmpty());
+
+    cluster.members.forEach(member -> member.process.crash());
+    cluster.members.forEach(cluster::restartMember);
+
+    cluster.waitUntil(() -> store.countWritableShards(Site.A) == ScriptedStore.SHARD_COUNT);
+    cluster.awaitVoters(1, 2, 3);
+    assertThat(cluster.getEpoch().number()).isEqualTo(epoch.number() + (sealed ? 4 : 2));
   }
 
   @ParameterizedTest
@@ -211,7 +156,7 @@ class DecisionSiteTest {
 
     cluster.runCommand(ROLLBACK.withDecisionSite(DecisionSite.TARGET));
 
-    assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET, DecisionSite.SOURCE);
+    assertThat(listDecisionSites()).containsExactly(DecisionSite.SOURCE, DecisionSite.SOURCE);
   }
 
   @Test
@@ -262,16 +207,11 @@ class DecisionSiteTest {
     cluster.assertDone(request);
   }
 
-  private boolean isMoveUnderway() {
-    return cluster.members.stream()
-        .anyMatch(member -> member.node.getGroupStatus().membership().voters().size() > 3);
-  }
-
   private List<DecisionSite> listDecisionSites() {
     return cluster.getLeader().node.getHistory().stream()
         .map(HistoryEntry::cutover)
         .filter(Objects::nonNull)
-        .map(CutoverTimeline::decidedAt)
+        .map(CutoverTrace::decidedAt)
         .toList();
   }
 }

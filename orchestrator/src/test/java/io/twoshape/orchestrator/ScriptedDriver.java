@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One control node's driver for a {@link ScriptedStore}. */
 final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
+  Duration clientRecoveryTime = Duration.ZERO;
+
   private final ScriptedStore store;
   private final SimWorld world;
   private final SimProcess process;
@@ -74,6 +76,11 @@ final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
   }
 
   @Override
+  public Optional<String> findSealRefusal() {
+    return store.sealRefusal;
+  }
+
+  @Override
   public boolean isAbortOrderedAfterSeal() {
     return true;
   }
@@ -94,6 +101,11 @@ final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
   public void refreshStatuses(Set<Site> sites, Runnable onRefreshed) {
     refreshedSites = sites;
     this.onRefreshed = onRefreshed;
+  }
+
+  @Override
+  public Duration getClientRecoveryTime() {
+    return clientRecoveryTime;
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
@@ -65,6 +66,7 @@ final class ScriptedStore {
   final List<Shard> shards = new ArrayList<>();
   final TreeMap<Long, Epoch> committedEpochs = new TreeMap<>(Map.of(0L, Epoch.INITIAL));
   final List<WorkOrder> workOrders = new ArrayList<>(List.of(WorkOrder.NONE));
+  Optional<String> sealRefusal = Optional.empty();
   final Map<Integer, Long> freeBytesByNode = new HashMap<>();
   final Map<Integer, Long> deathNanosByNode = new HashMap<>();
   final List<Runnable> stepListeners = new ArrayList<>();

@@ -38,6 +38,20 @@ class VoterMoveFaultTest {
     }
   }
 
+  @Test
+  void votersMoveAfterTheClientsHaveReturnedAndBeforeTheCommandEnds() {
+    ControlCluster cluster = startAtReadFlip();
+    ControlCluster.Member leader = cluster.getLeader();
+    leader.driver.clientRecoveryTime = Duration.ofSeconds(2);
+    CommandRequest request = cluster.startCommand(CUTOVER.withDecisionSite(DecisionSite.SOURCE));
+    cluster.waitUntil(() -> leader.node.getEpoch().primarySite() == Site.B);
+    cluster.runForSeconds(1);
+    assertThat(leader.node.getGroupStatus().membership().voters()).containsExactly(1, 2, 3);
+    cluster.assertDone(request);
+    assertThat(cluster.getLeader().node.getGroupStatus().membership().voters())
+        .containsExactly(4, 5, 6);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {280, 320, 600})
   void votersFollowThePrimaryOverALinkSlowerThanTheElectionTimeout(int roundTripMillis) {

@@ -8,6 +8,7 @@ import io.twoshape.plan.operation.PlanOperation;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Replaces a running plan by one that differs only in how it computes values. */
 final class Amendment {
@@ -37,10 +38,20 @@ final class Amendment {
     return amended.withStage(migration.stage());
   }
 
+  static void requireSameTables(List<Plan> plans, List<Table> running) {
+    requireEqual(
+        "'table'",
+        plans.getFirst(),
+        plans.stream().map(Plan::table).sorted().collect(Collectors.joining(", ")),
+        running.stream().map(Table::name).sorted().collect(Collectors.joining(", ")));
+  }
+
   private static void requireEqual(
       String subject, Plan plan, Plan running, Function<Plan, Object> property) {
-    Object actual = property.apply(plan);
-    Object expected = property.apply(running);
+    requireEqual(subject, plan, property.apply(plan), property.apply(running));
+  }
+
+  private static void requireEqual(String subject, Plan plan, Object actual, Object expected) {
     if (!actual.equals(expected)) {
       throw plan.document()
           .createError(
@@ -50,7 +61,11 @@ final class Amendment {
   }
 
   private static List<String> listSignatures(Plan plan) {
-    return plan.operations().stream().map(Amendment::formatSignature).sorted().toList();
+    return plan.operations().stream()
+        .filter(PlanOperation::hasColumns)
+        .map(Amendment::formatSignature)
+        .sorted()
+        .toList();
   }
 
   private static String formatSignature(PlanOperation operation) {

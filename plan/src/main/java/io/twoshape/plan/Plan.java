@@ -13,6 +13,10 @@ import io.twoshape.plan.input.YamlNode;
 import io.twoshape.plan.operation.CelVersions;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
+import io.twoshape.plan.operation.RenameTable;
+import io.twoshape.plan.operation.ReplaceDependents;
+import io.twoshape.plan.operation.SetPrimaryKey;
+import io.twoshape.plan.operation.WidenInteger;
 import io.twoshape.plan.spi.Translator;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -29,9 +33,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed plan file. A site-only plan has no operations, and {@code to} equals {@code from}.
+ * The part of a parsed plan file that concerns one table. A site-only plan has no operations, and
+ * {@code to} equals {@code from}.
  *
  * @param targetSite null for a schema-only plan
+ * @param tableCount the number of tables in the plan file
  * @param document locates errors that are found when the plan meets its table
  */
 public record Plan(
@@ -40,8 +46,10 @@ public record Plan(
     String from,
     String to,
     @Nullable Site targetSite,
+    Access access,
     List<PlanOperation> operations,
     String text,
+    int tableCount,
     YamlNode document) {
   /** The {@code table} of a site-only plan that names none. No real table can have this name. */
   public static final String WHOLE_DATABASE = "(all)";
@@ -53,31 +61,59 @@ public record Plan(
     return parse(file.toString(), TextFiles.read(file));
   }
 
-  /**
-   * Validates all that needs no table, or throws {@link InvalidInputException}. A translator that
-   * the plan does not pin has its newest version.
-   */
-  public static Plan parse(String fileName, String text) {
-    return parse(
-        fileName,
-        text,
-        translator -> Translators.resolveName(translator).lastKey(),
-        CelVersions.ALL.getLast());
+  public static List<Plan> loadTables(Path file) {
+    return parseTables(file.toString(), TextFiles.read(file));
   }
 
-  private static Plan parse(
-      String fileName, String text, ToIntFunction<YamlNode> defaultVersion, int defaultCelVersion) {
-    YamlNode root =
-        YamlNode.parse(fileName, text)
-            .allowKeys(
-                "name",
-                "table",
-                "from",
-                "to",
-                "target_site",
-                "translator_versions",
-                "operations",
-                "waive");
+  /** As {@link #parseTables}, for the row store, which refuses a plan of several tables. */
+  public static Plan parse(String fileName, String text) {
+    return requireOneTable(parseTables(fileName, text));
+  }
+
+  public static Plan requireOneTable(List<Plan> plans) {
+    if (plans.size() > 1) {
+      throw plans
+          .get(1)
+          .document
+          .createError(
+              "only PostgreSQL supports several 'tables' in one plan; give each table its own plan");
+    }
+    return plans.getFirst();
+  }
+
+  /**
+   * Returns the plan of each table, in file order. Validates all that needs no table, or throws
+   * {@link InvalidInputException}. A translator that the plan does not pin has its newest version.
+   */
+  public static List<Plan> parseTables(String fileName, String text) {
+    YamlNode root = YamlNode.parse(fileName, text);
+    List<YamlNode> documents = PlanDocuments.splitDocument(root);
+    List<Plan> plans =
+        documents.stream()
+            .map(
+                document ->
+                    parseDocument(
+                        document,
+                        text,
+                        documents.size(),
+                        translator -> Translators.resolveName(translator).lastKey(),
+                        CelVersions.ALL.getLast()))
+            .toList();
+    String[] translatorNames =
+        plans.stream()
+            .flatMap(plan -> plan.getTranslatorVersions().keySet().stream())
+            .distinct()
+            .toArray(String[]::new);
+    root.find("translator_versions").ifPresent(versions -> versions.allowKeys(translatorNames));
+    return plans;
+  }
+
+  private static Plan parseDocument(
+      YamlNode root,
+      String text,
+      int tableCount,
+      ToIntFunction<YamlNode> defaultVersion,
+      int defaultCelVersion) {
     var _ = Waiver.parseList(root);
     String name = Names.parse(root.get("name"));
     boolean namesTable =
@@ -107,11 +143,48 @@ public record Plan(
       throw root.get("to").createError("'to' must differ from 'from' in a plan with operations");
     }
     requireDisjointColumns(operations);
-    Plan plan = new Plan(name, table, from, to, targetSite, operations, text, root);
-    pinnedVersions.ifPresent(
-        versions ->
-            versions.allowKeys(plan.getTranslatorVersions().keySet().toArray(String[]::new)));
+    TableDeclarations.parse(root, operations).requireNewColumns(root, operations);
+    // A plan of release 0.3.0 has no access, and means the view.
+    boolean defaultsToTable =
+        operations.stream()
+                .anyMatch(each -> each instanceof RenameTable || each instanceof WidenInteger)
+            || (!operations.isEmpty() && operations.stream().noneMatch(PlanOperation::hasColumns));
+    Access access = root.getEnum("access", defaultsToTable ? Access.TABLE : Access.VIEW);
+    Plan plan =
+        new Plan(name, table, from, to, targetSite, access, operations, text, tableCount, root);
+    var _ = plan.findOperation(ReplaceDependents.class);
+    var _ = plan.findOperation(RenameTable.class);
+    var _ = plan.findOperation(SetPrimaryKey.class);
     return plan;
+  }
+
+  /** The result keeps this plan's text, so it serves only for a trial. */
+  public Plan withAccess(Access otherAccess) {
+    return new Plan(
+        name, table, from, to, targetSite, otherAccess, operations, text, tableCount, document);
+  }
+
+  /** Prefixes {@code message} with the table's name, if the plan has other tables too. */
+  public String locateMessage(String message) {
+    String prefix = "table " + table + ": ";
+    return tableCount == 1 || message.startsWith(prefix) ? message : prefix + message;
+  }
+
+  public TableDeclarations parseDeclarations() {
+    return TableDeclarations.parse(document, operations);
+  }
+
+  public <T extends PlanOperation> List<T> listOperations(Class<T> type) {
+    return operations.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns the operation of a {@code type} that a plan can have only once. */
+  public <T extends PlanOperation> Optional<T> findOperation(Class<T> type) {
+    List<T> matches = listOperations(type);
+    if (matches.size() > 1) {
+      throw matches.getLast().getPosition().createError("a plan can have this operation only once");
+    }
+    return matches.stream().findFirst();
   }
 
   public List<Waiver> listWaivers() {
@@ -154,6 +227,20 @@ public record Plan(
     return Amendment.replacePlan(current, this, attempt);
   }
 
+  /**
+   * Returns the {@link #amend amendment} of each of {@code running}, the tables that {@code plans}
+   * must name.
+   */
+  public static List<Table> amendTables(List<Plan> plans, List<Table> running, long attempt) {
+    requireSameTables(plans, running);
+    return plans.stream().map(plan -> plan.amend(plan.selectTable(running), attempt)).toList();
+  }
+
+  /** Throws {@link InvalidInputException} unless {@code plans} name the tables {@code running}. */
+  public static void requireSameTables(List<Plan> plans, List<Table> running) {
+    Amendment.requireSameTables(plans, running);
+  }
+
   /** Returns this plan with the column types of the source shape of {@code current}. */
   public Plan bindTable(Table current) {
     if (!current.name().equals(table)) {
@@ -180,7 +267,8 @@ public record Plan(
                   .map(source -> resolveColumn(current, source))
                   .toList()));
     }
-    return new Plan(name, table, from, to, targetSite, List.copyOf(bound), text, document);
+    return new Plan(
+        name, table, from, to, targetSite, access, List.copyOf(bound), text, tableCount, document);
   }
 
   /**
@@ -219,7 +307,14 @@ public record Plan(
                 .getOrDefault(translator.asText(), Translators.resolveName(translator).firstKey());
     int celVersion =
         attempt.translatorVersions().getOrDefault(CelVersions.NAME, CelVersions.ALL.getFirst());
-    return parse(attempt.planName(), attempt.planText(), storedVersion, celVersion)
+    List<YamlNode> documents =
+        PlanDocuments.splitDocument(YamlNode.parse(attempt.planName(), attempt.planText()));
+    YamlNode document =
+        documents.stream()
+            .filter(each -> each.getText("table", WHOLE_DATABASE).equals(table.name()))
+            .findFirst()
+            .orElse(documents.getFirst());
+    return parseDocument(document, attempt.planText(), documents.size(), storedVersion, celVersion)
         .bindTable(table);
   }
 

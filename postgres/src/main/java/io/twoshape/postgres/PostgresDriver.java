@@ -1,8 +1,11 @@
 package io.twoshape.postgres;
 
+import com.google.common.collect.Comparators;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ClusterManager;
+import io.twoshape.core.driver.ControlPeers;
 import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.driver.DatabaseDriver.GateQuery;
 import io.twoshape.core.driver.DatabaseProbe;
 import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.core.driver.Gate;
@@ -29,6 +32,8 @@ import io.twoshape.postgres.controller.UsageTotals;
 import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Shard;
+import io.twoshape.postgres.worker.ShardWork;
+import io.twoshape.postgres.worker.Workers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +54,18 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   /** A waiting command polls every 100 ms. */
   private static final Duration GATE_REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration RECOVERY_TIME_PER_SHARD = Duration.ofMillis(50);
+  private static final Duration RECOVERY_TIME_MAX = Duration.ofMillis(1500);
+
   private static final int PROBLEM_COUNT_MAX = 100;
 
-  private record WaitingStep(Transition transition, long epoch) {}
+  private record WaitingStep(Transition transition, long epoch, boolean force) {}
 
   private final EventLoop loop;
   private final List<Shard> shards;
   private final Duration lostTimeout;
+  private final Duration drainTimeout;
+  private final Workers workers;
   private Orders orders = new Orders(Epoch.INITIAL, WorkOrder.NONE, 0);
   private List<ShardController> controllers = List.of();
   private final List<ShardReport> reports = new ArrayList<>();
@@ -66,18 +77,30 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   private @Nullable Runnable onRefreshed;
 
   /** A database that has not answered for {@code lostTimeout} counts as lost. */
-  PostgresDriver(EventLoop loop, List<Shard> shards, Duration lostTimeout) {
+  PostgresDriver(EventLoop loop, List<Shard> shards, Duration lostTimeout, Duration drainTimeout) {
     this.loop = loop;
     this.lostTimeout = lostTimeout;
+    this.drainTimeout = drainTimeout;
     this.shards = shards;
+    workers = new Workers(loop, shards);
     usage = new UsageTotals(shards.size());
     loop.scheduleRepeating(STATUS_INTERVAL, this::onTick);
+  }
+
+  @Override
+  public void connectPeers(ControlPeers peers) {
+    workers.connectPeers(peers);
   }
 
   @Override
   public void startTerm(long term, Consumer<ShardStatus> onStatus) {
     this.onStatus = onStatus;
     usage = new UsageTotals(shards.size());
+    IntFunction<ShardWork> work =
+        workers.startTerm(
+            term,
+            () -> orders.epoch(),
+            database -> getStatus(database.site(), database.shard()) != null);
     controllers =
         shards.stream()
             .map(
@@ -86,7 +109,9 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
                         shard,
                         term,
                         orders,
+                        drainTimeout,
                         usage,
+                        work.apply(shard.index()),
                         () -> loop.execute(() -> deliverStatuses(shard))))
             .toList();
     collectReports();
@@ -96,6 +121,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   @Override
   public void endTerm() {
     controllers.forEach(ShardController::stop);
+    workers.endTerm();
     controllers = List.of();
     reports.clear();
     onRefreshed = null;
@@ -106,6 +132,23 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   public void installEpoch(Epoch epoch) {
     publishOrders(new Orders(epoch, orders.work(), orders.refreshId(), orders.gateRequest()));
     collectReports();
+  }
+
+  @Override
+  public Optional<String> findSealRefusal() {
+    return reports.stream()
+        .flatMap(report -> report.sites().values().stream())
+        .flatMap(site -> site.sealRefusal().stream())
+        .findFirst();
+  }
+
+  /** The shards of one host start their backends on the same cores. */
+  @Override
+  public Duration getClientRecoveryTime() {
+    return Comparators.min(
+        RECOVERY_TIME_MAX,
+        RECOVERY_TIME_PER_SHARD.multipliedBy(
+            shards.stream().mapToInt(Shard::hostIndex).max().orElse(0)));
   }
 
   @Override
@@ -199,9 +242,9 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   }
 
   @Override
-  public Optional<Table> inspectPlan(String fileName, String planText, Epoch epoch) {
+  public List<Table> inspectPlan(String fileName, String planText, Epoch epoch) {
     PlanInspector.Inspection inspection =
-        new PlanInspector(Plan.parse(fileName, planText), epoch).inspectShards(shards, 0);
+        new PlanInspector(Plan.parseTables(fileName, planText), epoch).inspectShards(shards, 0);
     if (!inspection.blockers().isEmpty()) {
       throw new RefusalException(
           ErrorCode.BAD_REQUEST,
@@ -210,7 +253,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
                   ? ""
                   : " ('plan check' lists " + (inspection.blockers().size() - 1) + " more)"));
     }
-    return Optional.of(inspection.table());
+    return inspection.tables();
   }
 
   /** A database that answers and streams can commit, which the heartbeats prove. */
@@ -240,9 +283,9 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
 
   /** Makes the step's gates wait for inspections that begin now. */
   @Override
-  public Optional<String> pollFault(Transition transition, Epoch from) {
+  public Optional<String> pollFault(Transition transition, Epoch from, boolean force) {
     gatePollNanos = loop.nanoTime();
-    WaitingStep step = new WaitingStep(transition, from.number());
+    WaitingStep step = new WaitingStep(transition, from.number(), force);
     if (!step.equals(waitingStep)) {
       waitingStep = step;
       Epoch to = Transitions.applyTransition(from, transition);
@@ -257,8 +300,8 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
 
   private void requestGates(GateRequest.Kind kind) {
     long id = orders.gateRequest().id() + (kind == GateRequest.Kind.NONE ? 0 : 1);
-    publishOrders(
-        new Orders(orders.epoch(), orders.work(), orders.refreshId(), new GateRequest(id, kind)));
+    GateRequest request = new GateRequest(id, kind, waitingStep != null && waitingStep.force());
+    publishOrders(new Orders(orders.epoch(), orders.work(), orders.refreshId(), request));
     collectReports();
   }
 

@@ -7,6 +7,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.catalog.EpochRecord;
+import io.twoshape.postgres.promotion.PostgresPromoter;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
@@ -21,6 +22,7 @@ import io.twoshape.server.config.TopologyFile;
 import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.driver.DriverProvider.DatabaseEpoch;
 import io.twoshape.server.driver.RowSource;
+import io.twoshape.server.driver.SitePromoter;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.operator.OperatorClient;
 import java.nio.file.Path;
@@ -57,9 +59,9 @@ public final class PostgresProvider implements DriverProvider {
     for (int index = 0; index < databases.a().size(); index++) {
       DatabaseUrl source = DatabaseUrl.parse(databases.a().get(index));
       shards.add(
-          new Shard(
+          Shard.createNext(
               clusterId,
-              index,
+              shards,
               databases.b().isEmpty()
                   ? Map.of(Site.A, source)
                   : Map.of(Site.A, source, Site.B, DatabaseUrl.parse(databases.b().get(index)))));
@@ -102,7 +104,8 @@ public final class PostgresProvider implements DriverProvider {
     return new PostgresDriver(
         runtime.loop(),
         listShards(runtime.config()),
-        Duration.ofMillis(runtime.config().settings().deadNodeTimeoutMs()));
+        Duration.ofMillis(runtime.config().settings().deadNodeTimeoutMs()),
+        Duration.ofMillis(runtime.config().settings().drainTimeoutMs()));
   }
 
   @Override
@@ -122,6 +125,11 @@ public final class PostgresProvider implements DriverProvider {
   public Optional<String> describeCleanup(String table) {
     return Optional.of(
         "Once no old version can return, run 'migrate cleanup --table %s'.".formatted(table));
+  }
+
+  @Override
+  public SitePromoter createPromoter(ClusterDirectory directory) {
+    return new PostgresPromoter(listShards(directory.getConfig()));
   }
 
   @Override

@@ -8,7 +8,7 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.check.Waivers;
-import io.twoshape.postgres.shape.PlanTrial;
+import io.twoshape.postgres.shape.PlanDryRun;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Serves the commands that read a plan's rows, by connecting to the primaries of {@code epoch}. */
 record PostgresRowSource(List<Shard> shards, Epoch epoch) implements RowSource {
@@ -36,10 +37,21 @@ record PostgresRowSource(List<Shard> shards, Epoch epoch) implements RowSource {
   }
 
   @Override
-  public PlanCheck checkPlan(Plan plan, PlanCheck.Options options) {
-    PlanInspector inspector = new PlanInspector(plan, epoch);
+  public List<PlanCheck> checkPlan(List<Plan> plans, PlanCheck.Options options) {
+    PlanInspector inspector = new PlanInspector(plans, epoch);
     PlanInspector.Inspection inspection = inspector.inspectShards(shards, options.sampleSize());
-    PlanTrial.Sample sample = inspection.sample();
+    return IntStream.range(0, plans.size())
+        .mapToObj(index -> describeTable(inspector, inspection, index, options))
+        .toList();
+  }
+
+  private PlanCheck describeTable(
+      PlanInspector inspector,
+      PlanInspector.Inspection inspection,
+      int tableIndex,
+      PlanCheck.Options options) {
+    PlanInspector.TableInspection part = inspection.parts().get(tableIndex);
+    PlanDryRun.Sample sample = part.sample();
     Map<PlanCheck.Outcome, Long> counts =
         Map.of(
             PlanCheck.Outcome.TRANSLATED,
@@ -49,13 +61,13 @@ record PostgresRowSource(List<Shard> shards, Epoch epoch) implements RowSource {
             PlanCheck.Outcome.FAILED,
             sample.failedCount());
     return new PlanCheck(
-        inspector.attachPlan(inspection.table()),
-        inspection.findings().stream()
+        inspector.attachPlans(inspection.tables()).get(tableIndex),
+        part.findings().stream()
             .map(finding -> describeFinding(finding, inspection.waivers()))
             .toList(),
         Maps.transformValues(counts, count -> new PlanCheck.Rows(count, List.of())),
         sample.rowCount() < options.sampleSize() / shards.size(),
-        List.of());
+        inspector.describeOptions(shards.getFirst(), inspection, tableIndex));
   }
 
   @Override

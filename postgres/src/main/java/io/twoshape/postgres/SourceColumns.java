@@ -27,10 +27,12 @@ final class SourceColumns {
   }
 
   /**
-   * Returns {@code rolledBack} with the columns of {@code stored}. The inputs of its attempts stay
+   * Returns the rolled-back table with the columns that it has now. The inputs of its attempts stay
    * as recorded, because their plans must still bind.
    */
-  static Table refreshTable(Table rolledBack, CatalogTable stored) {
+  static Table refreshTable(ShapeLayout layout) {
+    Table rolledBack = layout.table();
+    CatalogTable stored = layout.stored();
     Migration migration = Objects.requireNonNull(rolledBack.migration());
     Set<String> inputNames =
         Stream.concat(Stream.of(migration.describeAttempt()), migration.earlierAttempts().stream())
@@ -50,6 +52,7 @@ final class SourceColumns {
     int nextColumnId = rolledBack.nextColumnId();
     for (CatalogColumn column : stored.columns()) {
       if (!column.name().startsWith(ShapeLayout.COLUMN_PREFIX)
+          && !layout.listAddedColumns().contains(column)
           && rolledBack.shape().findColumn(column.name()) == null) {
         columns.add(createColumn(nextColumnId++, column));
       }

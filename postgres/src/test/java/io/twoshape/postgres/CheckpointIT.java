@@ -63,6 +63,23 @@ final class CheckpointIT extends ShapeFixture {
   }
 
   @Test
+  void restartedComparisonKeepsTheLossyRowsOfAnEarlierTable() {
+    String operations = "operations: [change_type: {column: note, sql_type: int}]";
+    prepareComparison(
+        "CREATE TABLE u (id int PRIMARY KEY, note text); INSERT INTO u VALUES (1, '01');" + TABLE,
+        "{name: move, from: v1, to: v2, target_site: b, tables: [{table: u, %1$s}, {table: t, %1$s}]}"
+            .formatted(operations));
+    interruptAfterFirstRound(shard::startVerification, 1);
+    var _ = shard.queryAsAdmin(Site.B, CREATE_TRIGGER + "; DROP TRIGGER own ON t");
+    new MoveFixture(shard).awaitNoSession("query ~ 'DROP TRIGGER own'");
+    shard.startNextTerm();
+    assertThat(shard.finishVerification())
+        .extracting("checkedCount", "mismatch")
+        .containsExactly(ROW_COUNT + 1, "");
+    assertThat(shard.getStatus(Site.A).work().loss().lossyCount()).isEqualTo(1);
+  }
+
+  @Test
   void comparisonStartsAgainAfterATriggerExistedWithoutALeader() {
     prepareComparison();
     interruptAfterFirstRound(shard::startVerification);
@@ -110,23 +127,31 @@ final class CheckpointIT extends ShapeFixture {
     assertThat(countScans()).isEqualTo(2);
   }
 
-  /** The copy drops triggers of its own, which its session has reported once it has ended. */
   private void prepareComparison() {
-    migrateTo(Phase.BACKFILL, TABLE, MOVE_PLAN);
+    prepareComparison(TABLE, MOVE_PLAN);
+  }
+
+  /** The copy drops triggers of its own, which its session has reported once it has ended. */
+  private void prepareComparison(String tables, String plan) {
+    migrateTo(Phase.BACKFILL, tables, plan);
     shard.waitUntil(() -> shard.getStatus(Site.A).replication().peerReachable());
     new MoveFixture(shard).endTerm();
     shard.startNextTerm();
   }
 
-  /** Ends the term while its scan waits to store the second round's position. */
   private void interruptAfterFirstRound(Runnable startScan) {
+    interruptAfterFirstRound(startScan, 0);
+  }
+
+  /** Ends the term while its scan of table t waits to store the second round's position. */
+  private void interruptAfterFirstRound(Runnable startScan, int earlierRowCount) {
     blocker.execute(
         """
         CREATE FUNCTION twoshape.observe_scan() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS $$
         BEGIN
           IF TG_OP = 'INSERT' THEN
             PERFORM nextval('information_schema.scan_count');
-          ELSIF NEW.checked_count > 16000 THEN
+          ELSIF NEW.checked_count > 20000 THEN
             PERFORM pg_advisory_xact_lock(1);
           END IF;
           RETURN NEW;
@@ -143,7 +168,7 @@ final class CheckpointIT extends ShapeFixture {
         "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'");
     blocker.execute("SELECT pg_advisory_unlock(1)");
     assertThat(blocker.queryLong("SELECT checked_count FROM twoshape.checkpoints"))
-        .isEqualTo(16_000);
+        .isEqualTo(16_000 + earlierRowCount);
   }
 
   private void changeStandbyRow(int id, String note) {

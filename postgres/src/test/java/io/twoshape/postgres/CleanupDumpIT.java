@@ -97,7 +97,36 @@ final class CleanupDumpIT extends ShapeFixture {
               "split_column at a separator",
               HEADER + "  - split_column: {column: address, into: [street, rest], separator: ', '}",
               "ALTER TABLE t DROP address, ADD street text, ADD rest text"),
-          new Change("split_column with refinement", readAddressPlan(), ADDRESS_DDL));
+          new Change("split_column with refinement", readAddressPlan(), ADDRESS_DDL),
+          new Change(
+              "split_column with refinement, in the table",
+              readAddressPlan() + TABLE_ACCESS,
+              ADDRESS_DDL),
+          new Change(
+              "add_column, in the table",
+              HEADER
+                  + """
+                    - add_column: {column: rank, type: integer, nullable: false, old_shape_value: 3}
+                    - add_column: {column: code, sql_type: varchar(8)}
+                  """
+                  + TABLE_ACCESS,
+              "ALTER TABLE t ADD rank bigint NOT NULL, ADD code varchar(8)"),
+          new Change(
+              "the other operations, in the table",
+              GRAMS_PLAN.replace("integer}", "integer, nullable: false}")
+                  + """
+                    - merge_columns: {columns: [first, last], into: name, separator: ' '}
+                    - rename_column: {from: address, to: location}
+                    - drop_column: {column: %s}
+                  """
+                      .formatted(LONG_NAME)
+                  + TABLE_ACCESS,
+              """
+              ALTER TABLE t DROP weight, ADD grams bigint NOT NULL DEFAULT 1000, DROP first, DROP last,
+                ADD name text NOT NULL DEFAULT 'a b', DROP %s;
+              ALTER TABLE t RENAME address TO location
+              """
+                  .formatted(LONG_NAME)));
 
   CleanupDumpIT() throws Exception {}
 

@@ -304,7 +304,7 @@ final class CleanupIT extends ShapeFixture {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
     owner.execute("DROP TABLE t CASCADE");
     shard.cleanUp();
-    assertThat(shard.listProblems()).isEmpty();
+    shard.awaitNoProblem();
     assertThat(owner.queryTexts("SELECT to_regnamespace('t_v2')")).containsOnlyNulls();
   }
 

@@ -7,9 +7,12 @@ import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.SqlSession;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** pgJDBC and libpq reach the same server through each form of a URL. */
 final class ConnectionFormsIT {
@@ -59,25 +62,7 @@ final class ConnectionFormsIT {
 
   @Test
   void clientCertificateAuthenticates() throws Exception {
-    server.runProgram(
-        "openssl",
-        "req",
-        "-x509",
-        "-newkey",
-        "rsa:2048",
-        "-nodes",
-        "-keyout",
-        "app.key",
-        "-out",
-        "app.crt",
-        "-subj",
-        "/CN=app",
-        "-addext",
-        "subjectAltName=IP:127.0.0.1");
-    Files.writeString(
-        server.directory.resolve("data/pg_hba.conf"), "hostssl all app 127.0.0.1/32 cert\n");
-    restartServer(
-        "ssl = on\nssl_cert_file = '../app.crt'\nssl_key_file = '../app.key'\nssl_ca_file = '../app.crt'");
+    server.requireTls("all app 127.0.0.1/32 cert");
     String url =
         "postgresql://app@127.0.0.1:%s/postgres?sslmode=verify-full&sslrootcert=%s/app.crt"
             .formatted(server.port, server.directory);
@@ -90,6 +75,52 @@ final class ConnectionFormsIT {
             () ->
                 assertBothClientsRead(url + certificate + "&sslrootcert=system", query, "/CN=app"))
         .hasMessageContaining("certification path");
+  }
+
+  @Test
+  void databaseMovesOverVerifiedTls(@TempDir Path controlDirectory) throws Exception {
+    try (TestServer target = TestServer.create()) {
+      server.requireTls("all all 127.0.0.1/32 scram-sha-256");
+      target.requireTls("all all 127.0.0.1/32 scram-sha-256");
+      Path sourceCertificate = server.directory.resolve("app.crt");
+      Path targetCertificate = target.directory.resolve("app.crt");
+      Path controlCopy = Files.copy(sourceCertificate, controlDirectory.resolve("ca.crt"));
+      target.setUrlParameters(createTlsParameters(targetCertificate, targetCertificate));
+
+      // The control nodes trust the source, but the target's server does not.
+      server.setUrlParameters(createTlsParameters(controlCopy, targetCertificate));
+      try (DrivenShard shard = new DrivenShard(server, target)) {
+        shard.createTables(MoveRoundTrip.CUSTOMERS);
+        assertThat(shard.inspectPlan(MoveRoundTrip.PLAN).blockers())
+            .singleElement()
+            .asString()
+            .contains("[subscription-connection] shard 0 at site b", "certificate verify failed");
+        assertThat(Files.readString(target.directory.resolve("log"))).doesNotContain("secret");
+      }
+
+      server.setUrlParameters(createTlsParameters(targetCertificate, targetCertificate));
+      assertThatThrownBy(
+              () ->
+                  PostgresPrograms.runClient(
+                      server.createUrl("postgres", "app"), "", TIMEOUT, "pg_dump"))
+          .hasMessageContaining("certificate verify failed");
+
+      server.setUrlParameters(createTlsParameters(controlCopy, sourceCertificate));
+      try (DrivenShard shard = new DrivenShard(server, target)) {
+        shard.createTables(MoveFixture.NOTES + MoveRoundTrip.CUSTOMERS);
+        MoveRoundTrip.assertRoundTrip(shard, MoveRoundTrip.PLAN);
+      }
+    }
+  }
+
+  private static Map<String, String> createTlsParameters(Path clientFile, Path subscriberFile) {
+    return Map.of(
+        "sslmode",
+        "verify-full",
+        "sslrootcert",
+        clientFile.toString(),
+        "subscription_sslrootcert",
+        subscriberFile.toString());
   }
 
   private void restartServer(String settings) throws Exception {

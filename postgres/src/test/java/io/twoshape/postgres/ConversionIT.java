@@ -7,7 +7,11 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.row.RowProblem;
+import io.twoshape.postgres.catalog.CatalogTable;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.ShapeRepairs;
 import io.twoshape.postgres.sql.SqlSession;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,8 +60,8 @@ final class ConversionIT extends ShapeFixture {
         WEIGHT_TABLE
             + "; INSERT INTO t SELECT id, id FROM generate_series(2, 900) AS id; ALTER TABLE t ADD CONSTRAINT recent CHECK (id <> 7) NOT VALID");
     shard.startMigration(GRAMS_PLAN);
-    shard.waitUntil(() -> shard.describeBlockers().contains("1 row ({\"id\": 7})"));
-    assertThat(shard.describeBlockers()).contains("drop the CHECK");
+    assertThat(shard.awaitBlockers(blockers -> blockers.contains("1 row ({\"id\": 7})")))
+        .contains("drop the CHECK");
     assertThat(listProblemKeys(RowProblem.FAILED)).containsExactly("{\"id\": 7}");
     owner.execute("ALTER TABLE t DROP CONSTRAINT recent");
     shard.advanceTo(Phase.DUAL_SHAPE);
@@ -255,6 +259,33 @@ final class ConversionIT extends ShapeFixture {
     assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(5000);
     owner.execute("ALTER TABLE t RENAME weight TO mass");
     awaitProblem("restore that name");
+  }
+
+  /** The driver reads a table's name and uses it in separate statements. */
+  @Test
+  void scriptThatWasPlannedDuringAReplacementLeavesTheOtherTableAlone() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
+    stopDriver();
+    try (SqlSession driver =
+        new SqlSession(shard.shard.getUrl(Site.A), "twoshape test", Duration.ofMinutes(1))) {
+      ShapeLayout read = ShapeLayout.read(driver, shard.getEpoch().tables().getFirst());
+      owner.execute("ALTER TABLE t RENAME TO t_old; CREATE TABLE t AS TABLE t_old");
+      ShapeLayout mixed =
+          new ShapeLayout(
+              read.table(),
+              read.migration(),
+              read.plan(),
+              CatalogTable.readTable(driver, "public.t"));
+      String script = new ShapeRepairs(driver, mixed).planReinstallation(0);
+      assertThatThrownBy(() -> driver.execute("SELECT twoshape.run_script(?)", script))
+          .hasMessageContaining("another table has replaced");
+      assertThatThrownBy(
+              () ->
+                  driver.execute(
+                      "SELECT FROM public.t WHERE " + mixed.stored().formatKeyMatch("'{}'::jsonb")))
+          .hasMessageContaining("has no primary key");
+    }
+    assertRefused(newApp, "TABLE t", "another table");
   }
 
   @Test

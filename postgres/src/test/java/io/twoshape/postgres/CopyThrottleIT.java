@@ -15,21 +15,45 @@ final class CopyThrottleIT extends ShapeFixture {
   CopyThrottleIT() throws Exception {}
 
   @Test
-  void throttleSlowsTheCopyAndNotTheStream() throws InterruptedException {
-    shard.createTables(
-        WEIGHT_TABLE
-            + "; INSERT INTO t SELECT generate_series(2, 20000); CREATE TABLE notes (id int PRIMARY KEY)");
+  void throttleSlowsTheDriversCopy() throws InterruptedException {
+    shard.createTables(WEIGHT_TABLE + "; INSERT INTO t SELECT generate_series(2, 21200)");
     shard.setRateLimit(0.001);
     shard.startMigration("{name: move, table: t, from: v1, target_site: b}");
     SqlSession standby = shard.connect(Site.B, "admin", "public");
     shard.waitUntil(
         () ->
+            standby.queryBoolean("SELECT EXISTS (TABLE twoshape.copy_tables)")
+                && standby.queryLong("SELECT count(*) FROM t") > 0);
+    Thread.sleep(500);
+    assertThat(standby.queryLong("SELECT count(*) FROM t"))
+        .as("the copied rows, a page per worker at most")
+        .isLessThan(1200);
+
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    shard.setRateLimit(10_000);
+    shard.waitUntil(() -> standby.queryBoolean("SELECT EXISTS (TABLE pg_subscription_rel)"));
+    assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofMillis(1900));
+    assertThat(standby.queryLong("SELECT count(*) FROM t")).isEqualTo(21_200);
+  }
+
+  @Test
+  void throttleSlowsTheSubscriptionsCopyAndNotTheStream() throws InterruptedException {
+    // The check fails the driver's own copy of this table.
+    shard.createTables(
+        WEIGHT_TABLE
+            + "; INSERT INTO t SELECT generate_series(2, 20000); CREATE TABLE notes (id int PRIMARY KEY)"
+            + "; ALTER TABLE t ADD CHECK (current_query() !~ '^COPY')");
+    shard.setRateLimit(1000);
+    shard.startMigration("{name: move, table: t, from: v1, target_site: b}");
+    SqlSession standby = shard.connect(Site.B, "admin", "public");
+    shard.waitUntil(() -> standby.queryBoolean("SELECT EXISTS (TABLE pg_subscription_rel)"));
+    shard.setRateLimit(0.001);
+    shard.waitUntil(
+        () ->
             standby
-                    .queryTexts(
-                        "SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'")
-                    .equals(List.of("t"))
-                || standby.queryBoolean(
-                    "SELECT coalesce(bool_and(srsubstate = 'r'), false) FROM pg_subscription_rel"));
+                .queryTexts(
+                    "SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'")
+                .equals(List.of("t")));
     oldApp.execute("INSERT INTO notes VALUES (1), (2)");
     shard.waitUntil(() -> standby.queryLong("SELECT count(*) FROM notes") == 2);
     Thread.sleep(500);
@@ -42,6 +66,6 @@ final class CopyThrottleIT extends ShapeFixture {
     shard.advanceTo(Phase.BACKFILL);
     assertThat(shard.verifyRows().mismatch()).isEmpty();
     assertThat(standby.queryTexts("SELECT tgname FROM pg_trigger WHERE tgrelid = 't'::regclass"))
-        .containsExactlyInAnyOrder("twoshape_fence", "twoshape_marker");
+        .containsExactly("twoshape_fence");
   }
 }

@@ -31,23 +31,32 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import org.awaitility.core.ConditionTimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One shard on two real servers, whose driver a test calls as the orchestrator would. */
 final class DrivenShard implements AutoCloseable {
   static final Duration LOST_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration DRAIN_TIMEOUT = Duration.ofMillis(800);
+
+  /** Takes effect with the next term. */
+  volatile Duration drainTimeout = DRAIN_TIMEOUT;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final int SEAL_COUNT_MAX = 5;
+  private static final Logger LOG = LoggerFactory.getLogger(DrivenShard.class);
 
   final Shard shard;
   private final NettyEventLoop loop = new NettyEventLoop("control", Throwable::printStackTrace);
   private final Map<Site, TestServer> servers;
   private final List<SqlSession> sessions = new ArrayList<>();
   private PostgresDriver driver;
-  private Epoch epoch =
+  private volatile Epoch epoch =
       Transitions.applyTransition(Epoch.INITIAL, new Transition.CreateTables(List.of()));
   private long term;
   private long workId;
@@ -64,9 +73,9 @@ final class DrivenShard implements AutoCloseable {
     Map<Site, DatabaseUrl> urls =
         Map.copyOf(
             Maps.transformValues(
-                servers, server -> server.createUrl(server.createDatabase(), "twoshape")));
+                servers, server -> server.createUrl(server.createDatabase(), server.driverRole)));
     shard = new Shard(urls.get(Site.A).database(), 0, urls);
-    driver = loop.call(() -> new PostgresDriver(loop, List.of(shard), LOST_TIMEOUT));
+    driver = loop.call(() -> new PostgresDriver(loop, List.of(shard), LOST_TIMEOUT, drainTimeout));
     startNextTerm();
   }
 
@@ -141,7 +150,7 @@ final class DrivenShard implements AutoCloseable {
           driver.endTerm();
           driver =
               new PostgresDriver(
-                  loop, List.of(new Shard(clusterId, 0, shard.urls())), LOST_TIMEOUT);
+                  loop, List.of(new Shard(clusterId, 0, shard.urls())), LOST_TIMEOUT, drainTimeout);
           driver.installEpoch(epoch);
           driver.startTerm(++term, _ -> {});
         });
@@ -149,23 +158,27 @@ final class DrivenShard implements AutoCloseable {
   }
 
   PlanInspector.Inspection inspectPlan(String text) {
-    return new PlanInspector(Plan.parse("plan.yaml", text), epoch)
+    return new PlanInspector(Plan.parseTables("plan.yaml", text), epoch)
         .inspectShards(List.of(shard), 1000);
   }
 
   void startMigration(String text) {
-    Plan plan = Plan.parse("plan.yaml", text);
+    List<Plan> plans = Plan.parseTables("plan.yaml", text);
     PlanInspector.Inspection inspection = inspectPlan(text);
     assertThat(inspection.blockers()).isEmpty();
-    movesSite = plan.targetSite() == epoch.primarySite().getOther();
+    movesSite = plans.getFirst().targetSite() == epoch.primarySite().getOther();
     applyTransition(
-        new Transition.Expand(plan.attach(inspection.table(), epoch.number() + 1), movesSite));
+        new Transition.Expand(
+            new PlanInspector(plans, epoch).attachPlans(inspection.tables()), movesSite));
   }
 
   void amendPlan(String text) {
     applyTransition(
         new Transition.Amend(
-            Plan.parse("plan.yaml", text).amend(inspectPlan(text).table(), epoch.number() + 1)));
+            Plan.amendTables(
+                Plan.parseTables("plan.yaml", text),
+                inspectPlan(text).tables(),
+                epoch.number() + 1)));
   }
 
   void advanceTo(Phase phase) {
@@ -245,8 +258,24 @@ final class DrivenShard implements AutoCloseable {
     return describeBlockers(new Transition.Advance(movesSite));
   }
 
+  /** Returns the first such reasons that meet {@code condition}. A later call may return others. */
+  String awaitBlockers(Predicate<String> condition) {
+    AtomicReference<String> blockers = new AtomicReference<>();
+    waitUntil(() -> condition.test(blockers.updateAndGet(_ -> describeBlockers())));
+    return blockers.get();
+  }
+
   List<String> listProblems() {
     return loop.call(() -> driver.listProblems(epoch));
+  }
+
+  /** A step that has met DDL reports its error until its next attempt. */
+  void awaitNoProblem() {
+    waitUntil(() -> listProblems().isEmpty());
+  }
+
+  Optional<String> findSealRefusal() {
+    return loop.call(() -> driver.findSealRefusal());
   }
 
   DatabaseStatistics getStatistics(Site site) {
@@ -279,7 +308,12 @@ final class DrivenShard implements AutoCloseable {
 
   /** Commits an epoch, and does not wait for the databases. */
   void commitTransition(Transition transition) {
-    epoch = Transitions.applyTransition(epoch, transition);
+    commitEpoch(Transitions.applyTransition(epoch, transition));
+  }
+
+  void commitEpoch(Epoch next) {
+    movesSite &= next.promotions().equals(epoch.promotions());
+    epoch = next;
     runOnLoop(() -> driver.installEpoch(epoch));
     assignWork(0, 0, 0);
   }
@@ -290,7 +324,12 @@ final class DrivenShard implements AutoCloseable {
   }
 
   void awaitEpoch(Site site) {
-    awaitStatus(site, status -> status.epoch() == epoch.number());
+    waitUntil(() -> hasEpoch(site));
+  }
+
+  boolean hasEpoch(Site site) {
+    ShardStatus status = getStatus(site);
+    return status != null && status.epoch() == epoch.number();
   }
 
   void waitUntil(Callable<Boolean> condition) {
@@ -314,11 +353,15 @@ final class DrivenShard implements AutoCloseable {
   @Override
   public void close() {
     endTerm();
+    // The message that stops the worker's jobs is still queued, and a closed loop would drop it.
+    runOnLoop(() -> {});
     loop.close();
     sessions.forEach(SqlSession::close);
     for (Site site : Site.values()) {
       if (queryAsAdmin(site, "SELECT to_regnamespace('twoshape')").getFirst() != null) {
         await()
+            .atMost(TIMEOUT)
+            .pollDelay(Duration.ZERO)
             .ignoreExceptions()
             .until(
                 () ->
@@ -330,14 +373,27 @@ final class DrivenShard implements AutoCloseable {
                         .isEmpty());
       }
     }
+    servers.forEach((site, server) -> server.releaseDatabase(shard.getUrl(site).database()));
   }
 
+  /** Repeats a seal that recent DDL makes a database refuse, as the orchestrator does. */
   void takeStep(Transition transition) {
-    awaitGates(transition);
-    applyTransition(transition);
-    if (epoch.sealed()) {
-      awaitEpoch(epoch.primarySite().getOther());
-      applyTransition(new Transition.HandOver());
+    for (int attempt = 1; ; attempt++) {
+      awaitGates(transition);
+      commitTransition(transition);
+      if (!epoch.sealed()) {
+        awaitEpoch(epoch.primarySite());
+        return;
+      }
+      waitUntil(() -> findSealRefusal().isPresent() || (hasEpoch(Site.A) && hasEpoch(Site.B)));
+      Optional<String> refusal = findSealRefusal();
+      if (refusal.isEmpty()) {
+        applyTransition(new Transition.HandOver());
+        return;
+      }
+      LOG.warn("attempt {} of a seal was refused: {}", attempt, refusal.get(), new Throwable());
+      assertThat(attempt).as("attempts of a seal: %s", refusal.get()).isLessThan(SEAL_COUNT_MAX);
+      applyTransition(new Transition.Abort());
     }
   }
 
@@ -348,8 +404,30 @@ final class DrivenShard implements AutoCloseable {
 
   /** Returns the reasons of the closed gates for a command that waits at them. */
   String requestGates(Transition transition) {
+    return requestGates(transition, false);
+  }
+
+  String requestGates(Transition transition, boolean force) {
     return loop.call(
-        () -> driver.pollFault(transition, epoch).orElseGet(() -> describeClosedGates(transition)));
+        () ->
+            driver
+                .pollFault(transition, epoch, force)
+                .orElseGet(() -> describeClosedGates(transition)));
+  }
+
+  /** Waits for the gates as a command does, and keeps polling them until the epoch changes. */
+  void holdGates(Transition transition) {
+    Epoch from = epoch;
+    runOnLoop(
+        () ->
+            loop.scheduleRepeating(
+                Duration.ofMillis(100),
+                () -> {
+                  if (epoch.equals(from)) {
+                    var _ = driver.pollFault(transition, from, false);
+                  }
+                }));
+    awaitGates(transition);
   }
 
   private String describeClosedGates(Transition transition) {

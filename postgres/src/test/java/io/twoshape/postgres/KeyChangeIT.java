@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.catalog.CatalogTable;
 import org.junit.jupiter.api.Test;
 
 /** The owner changes the primary key, by which the queue names rows, during a migration. */
@@ -54,6 +56,22 @@ final class KeyChangeIT extends ShapeFixture {
     assertThat(newApp.queryTexts("SELECT city FROM t"))
         .as("the refined city")
         .containsExactly("Salem");
+  }
+
+  @Test
+  void keyIsReadCorrectlyWhileTwoColumnsSwapTheirNames() {
+    shard.createTables("CREATE TABLE t (id int PRIMARY KEY, other text)");
+    runUnderWriter(
+        () ->
+            owner.execute(
+                "ALTER TABLE t RENAME id TO old; ALTER TABLE t RENAME other TO id; ALTER TABLE t RENAME old TO other"),
+        () -> {
+          for (int attempt = 0; attempt < 300; attempt++) {
+            assertThat(CatalogTable.readTable(oldApp, "public.t").key())
+                .extracting(CatalogColumn::type)
+                .containsExactly("integer");
+          }
+        });
   }
 
   @Test

@@ -61,11 +61,11 @@ final class MoveCatalogIT {
     shard.createTables(NOTES);
     move.prepareCutover();
     move.endTerm();
-    move.runDdl("DROP TRIGGER twoshape_marker ON notes", Site.A);
+    move.runDdl("DROP TRIGGER twoshape_fence ON notes", Site.A);
     SqlSession app = shard.connect(Site.A, "app", "public");
     app.execute("BEGIN; INSERT INTO notes VALUES (1)");
     shard.startNextTerm();
-    move.awaitBlocker("trigger twoshape_marker on public.notes differs from site a; twoshape");
+    move.awaitBlocker("trigger twoshape_fence on public.notes differs from site a; twoshape");
     app.execute("COMMIT");
     shard.awaitGates(CUTOVER);
   }

@@ -141,6 +141,8 @@ final class MoveFailoverIT {
   @Test
   void standbyWithAnAbandonedCopyBlocksNeitherContractNorDetach() {
     shard.advanceTo(Phase.SITE_CUTOVER);
+    // Until the old site has received the handover, the cutover is in progress there.
+    shard.awaitEpoch(Site.A);
     move.runSql(Site.A, "twoshape", "SELECT twoshape.abandon_copy()");
     move.awaitProblem("is no current copy");
     assertThat(shard.isLost(Site.A)).as("the old site counts as lost").isTrue();

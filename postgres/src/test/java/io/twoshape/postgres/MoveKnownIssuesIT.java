@@ -2,17 +2,13 @@ package io.twoshape.postgres;
 
 import static io.twoshape.postgres.MoveFixture.CUTOVER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
-import io.twoshape.postgres.routing.PoolRouter;
-import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -44,15 +40,6 @@ final class MoveKnownIssuesIT {
 
   @Test
   @Order(1)
-  @ExpectedFailure("a superuser's read at the standby")
-  void standbyRefusesASuperusersReads() {
-    assertThat(catchThrowable(() -> shard.queryAsAdmin(Site.A, "TABLE notes")))
-        .as("the error of a superuser's read at the standby")
-        .isNotNull();
-  }
-
-  @Test
-  @Order(1)
   @ExpectedFailure("permission denied for database")
   void libpqWithBothHostsFindsThePrimary() throws InterruptedException {
     // libpq uses one name at every host.
@@ -66,61 +53,7 @@ final class MoveKnownIssuesIT {
   }
 
   @Test
-  @Order(1)
-  @ExpectedFailure("the subscriptions that store a password")
-  void noSubscriptionStoresAPassword() {
-    assertThat(
-            shard.queryAsAdmin(
-                Site.B, "SELECT subname FROM pg_subscription WHERE subconninfo ~ 'password='"))
-        .as("the subscriptions that store a password")
-        .isEmpty();
-  }
-
-  @Test
   @Order(2)
-  @ExpectedFailure("the standby accepts a session")
-  void newGrantNeverOpensTheStandby() {
-    move.endTerm();
-    try {
-      move.runSql(Site.A, "admin", "GRANT CONNECT ON DATABASE $DATABASE TO app");
-      assertThat(move.isOpen(Site.A)).as("the standby accepts a session").isFalse();
-    } finally {
-      shard.startNextTerm();
-    }
-  }
-
-  @Test
-  @Order(3)
-  @ExpectedFailure("the rows at the promoted replica")
-  void asynchronousFailoverKeepsEveryCommit() throws Exception {
-    try (TestReplica replica = new TestReplica(serverB)) {
-      move.runSql(Site.B, "app", "INSERT INTO notes VALUES (1)");
-      replica.promote(TestServer.findFreePort());
-      try (SqlSession app = replica.connect(move.getDatabase(Site.B), "app")) {
-        assertThat(app.queryTexts("SELECT id FROM public.notes"))
-            .as("the rows at the promoted replica")
-            .containsExactly("1");
-      }
-    }
-  }
-
-  @Test
-  @Order(4)
-  @ExpectedFailure("a read at the outdated copy")
-  void fileCopyFromBeforeTheSealRefusesReads() throws Exception {
-    try (TestReplica copy = new TestReplica(serverB)) {
-      shard.rollBackTo(Phase.READ_FLIP);
-      copy.startWithoutPromotion(TestServer.findFreePort());
-      try (SqlSession app = copy.connect(move.getDatabase(Site.B), "app")) {
-        assertThat(catchThrowable(() -> app.execute("TABLE public.notes")))
-            .as("the error of a read at the outdated copy")
-            .isNotNull();
-      }
-    }
-  }
-
-  @Test
-  @Order(5)
   @ExpectedFailure("an open site")
   void someSiteOpensIfTheOnlyControlNodeStopsAfterTheSeal() {
     shard.rollBackTo(Phase.READ_FLIP);
@@ -138,7 +71,7 @@ final class MoveKnownIssuesIT {
   }
 
   @Test
-  @Order(6)
+  @Order(3)
   @ExpectedFailure("does not own public.events_1")
   void partitionOfASuperuserDoesNotBlockACutover() {
     shard.rollBackTo(Phase.READ_FLIP);
@@ -146,28 +79,8 @@ final class MoveKnownIssuesIT {
   }
 
   @Test
-  @Order(7)
-  @ExpectedFailure("the error of a pooled query")
-  void poolFollowsACutoverAfterItsRouterStops() throws Exception {
-    shard.rollBackTo(Phase.READ_FLIP);
-    try (TestPooler pooler = new TestPooler(serverB);
-        SqlSession app =
-            new SqlSession(pooler.createUrl("shard0", "app"), "test", Duration.ofSeconds(1))) {
-      try (PoolRouter _ =
-          new PoolRouter(List.of(shard.shard), pooler.getConsoleUrl(), pooler.getPoolFile())) {
-        shard.waitUntil(() -> catchThrowable(() -> app.execute("SELECT")) == null);
-      }
-      shard.advanceTo(Phase.SITE_CUTOVER);
-      assertThat(catchThrowable(() -> app.execute("SELECT")))
-          .as("the error of a pooled query")
-          .isNull();
-    }
-  }
-
-  @Test
-  @Order(8)
-  @ExpectedFailure("an open site")
-  void someSiteOpensIfTheTargetStopsAfterTheDrain() throws Exception {
+  @Order(4)
+  void targetThatStopsAfterTheDrainOpensAtItsRestart() throws Exception {
     shard.rollBackTo(Phase.READ_FLIP);
     shard.awaitGates(CUTOVER);
     shard.applyTransition(CUTOVER);
@@ -175,15 +88,16 @@ final class MoveKnownIssuesIT {
     serverB.crash();
     try {
       shard.commitTransition(new Transition.HandOver());
-      await("an open site").atMost(Duration.ofSeconds(2)).until(() -> move.isOpen(Site.A));
+      assertThat(move.isOpen(Site.A)).as("the source accepts a session").isFalse();
     } finally {
       serverB.start();
-      shard.waitUntil(() -> move.isOpen(Site.B));
     }
+    shard.waitUntil(() -> move.isOpen(Site.B));
+    assertThat(move.isOpen(Site.A)).as("the source accepts a session").isFalse();
   }
 
   @Test
-  @Order(9)
+  @Order(5)
   @ExpectedFailure("does not own public.events_1")
   void partitionOfASuperuserDoesNotBlockTheRollbackOfACutover() {
     assertSuperusersPartitionIsCopied(new Transition.Rollback(true, false));

@@ -53,7 +53,7 @@ final class MoveStandbyIT {
     shard.createTables(
         NOTES
             + """
-            CREATE FUNCTION is_allowed() RETURNS boolean RETURN current_query() IS NOT NULL;
+            CREATE FUNCTION is_allowed() RETURNS boolean RETURN coalesce(current_query() !~ '^COPY', false);
             CREATE TABLE batches (id int PRIMARY KEY); CREATE TABLE items (id int PRIMARY KEY REFERENCES batches CHECK (is_allowed()));
             INSERT INTO batches VALUES (1); INSERT INTO items VALUES (1)
             """);
@@ -75,7 +75,7 @@ final class MoveStandbyIT {
   void tableThatIsDroppedBeforeItsCopyDoesNotStopTheMove() {
     shard.createTables(
         NOTES
-            + "CREATE TABLE t (id int PRIMARY KEY CHECK (current_query() IS NOT NULL)); INSERT INTO t VALUES (1)");
+            + "CREATE TABLE t (id int PRIMARY KEY CHECK (coalesce(current_query() !~ '^COPY', false))); INSERT INTO t VALUES (1)");
     shard.startMigration(MoveFixture.PLAN);
     awaitRows(UNCOPIED_TABLES, "t");
     move.runDdl("DROP TABLE t", Site.A);

@@ -10,7 +10,6 @@ import io.twoshape.postgres.sql.SqlSession;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -40,11 +39,13 @@ final class PgbenchIT {
       shard.createTables("ALTER TABLE pgbench_history REPLICA IDENTITY FULL");
       Path output = server.directory.resolve("pgbench.log");
       try (TestPooler pooler = new TestPooler(server);
-          PoolRouter _ =
-              new PoolRouter(List.of(shard.shard), pooler.getConsoleUrl(), pooler.getPoolFile());
+          PoolRouter _ = pooler.startRouter(shard.shard);
           SqlSession app =
               new SqlSession(pooler.createUrl("shard0", "owner"), "test", Duration.ofMinutes(1))) {
-        await().ignoreExceptions().until(() -> app.queryBoolean("SELECT true"));
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .ignoreExceptions()
+            .until(() -> app.queryBoolean("SELECT true"));
         Process pgbench =
             server
                 .buildCommand(

@@ -44,7 +44,7 @@ final class PhaseChangeIT extends ShapeFixture {
                     "SELECT twoshape.install_epoch(?, ?, 0, ?, ?)",
                     shard.getTerm(),
                     rolledBack.number(),
-                    early.preparation(),
+                    early.formatPreparation(),
                     early.changes()))
         .hasMessageContaining("changed the table meanwhile");
     shard.applyTransition(rollback);
@@ -67,16 +67,40 @@ final class PhaseChangeIT extends ShapeFixture {
   @Test
   void amongOverlappingTransactionsARollbackCompletesAndAnAdvanceNeedsALongerTimeout()
       throws Exception {
+    runAmongTransactions(
+        0.4,
+        () -> {
+          shard.rollBackTo(Phase.EXPAND);
+          assertRefused(newApp, NEW_SHAPE_WRITE, "permission denied for view");
+          shard.commitTransition(new Transition.Advance(false));
+          awaitProblem("raise twoshape.control.lock_timeout_ms");
+          executeAsAdmin("UPDATE twoshape.control SET lock_timeout_ms = 1000");
+          shard.awaitEpoch(Site.A);
+          newApp.execute(NEW_SHAPE_WRITE);
+        });
+  }
+
+  @Test
+  void transactionsOfAFewLinkRoundTripsNeedNoLongerTimeout() throws Exception {
+    runAmongTransactions(
+        0.16,
+        () -> {
+          shard.advanceTo(Phase.CONTRACT);
+          newApp.execute(NEW_SHAPE_WRITE);
+        });
+  }
+
+  /** Each of four clients' transactions lasts until its own quarter of the cycle. */
+  private void runAmongTransactions(double cycleSeconds, Runnable action) throws Exception {
     AtomicBoolean running = new AtomicBoolean(true);
     List<Future<?>> clients = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         for (int index = 0; index < 4; index++) {
           SqlSession session = shard.connect(Site.A, "app", "public");
-          // Each transaction lasts until its own quarter of a 400 ms cycle.
           String transaction =
-              "SELECT pg_sleep(0.4 - mod(extract(epoch FROM clock_timestamp()) + 0.1 * %s, 0.4)) FROM t"
-                  .formatted(index);
+              "SELECT pg_sleep(%1$s - mod(extract(epoch FROM clock_timestamp()) + %1$s / 4 * %2$s, %1$s)) FROM t"
+                  .formatted(cycleSeconds, index);
           clients.add(
               threads.submit(
                   () -> {
@@ -85,13 +109,7 @@ final class PhaseChangeIT extends ShapeFixture {
                     }
                   }));
         }
-        shard.rollBackTo(Phase.EXPAND);
-        assertRefused(newApp, NEW_SHAPE_WRITE, "permission denied for view");
-        shard.commitTransition(new Transition.Advance(false));
-        awaitProblem("raise twoshape.control.lock_timeout_ms");
-        executeAsAdmin("UPDATE twoshape.control SET lock_timeout_ms = 1000");
-        shard.awaitEpoch(Site.A);
-        newApp.execute(NEW_SHAPE_WRITE);
+        action.run();
       } finally {
         running.set(false);
       }

@@ -7,7 +7,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.plan.Plan;
-import io.twoshape.postgres.shape.PlanTrial;
+import io.twoshape.postgres.shape.PlanDryRun;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.Sql;
@@ -15,6 +15,7 @@ import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +103,26 @@ final class PlanCheckIT extends ShapeFixture {
   }
 
   @Test
+  void changeOfTheSchemaDuringTheCheckIsNoDifference() {
+    shard.createTables(WEIGHT_TABLE + "; CREATE TABLE other ()");
+    SqlSession holder = shard.connect(Site.A, "owner", "public");
+    holder.execute("BEGIN; LOCK other");
+    CompletableFuture<String> blockers =
+        CompletableFuture.supplyAsync(
+            () -> describePlanBlockers(GRAMS_PLAN + "target_site: b"), Thread::startVirtualThread);
+    // The comment changes between the check's own read of the catalog and pg_dump's.
+    shard.waitUntil(
+        () -> {
+          owner.execute("COMMENT ON TABLE t IS '" + System.nanoTime() + "'");
+          return blockers.isDone()
+              || owner.queryBoolean(
+                  "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'other'::regclass AND NOT granted)");
+        });
+    holder.execute("COMMIT");
+    assertThat(blockers.join()).isEmpty();
+  }
+
+  @Test
   void subscriptionOfTheApplicationIsNamed() {
     String table = "CREATE TABLE t (id int PRIMARY KEY, weight bigint)";
     migrateTo(Phase.EXPAND, table, GRAMS_PLAN);
@@ -167,7 +188,7 @@ final class PlanCheckIT extends ShapeFixture {
     }
     Function<String, List<String>> listBlockers =
         plan ->
-            new PlanInspector(Plan.parse("plan.yaml", plan), shard.getEpoch())
+            new PlanInspector(Plan.parseTables("plan.yaml", plan), shard.getEpoch())
                 .inspectShards(
                     List.of(
                         new Shard("ascii", 0, Map.of(Site.A, server.createUrl("ascii", "owner")))),
@@ -327,18 +348,21 @@ final class PlanCheckIT extends ShapeFixture {
   void driversOwnObjectsAreNoBlockersIfTheyAreReplacedDuringTheCheck() {
     migrateTo(Phase.EXPAND, WEIGHT_TABLE, SAME_NAME_PLAN);
     SqlSession session = shard.connect(Site.A, "twoshape", "pg_catalog");
-    PlanTrial trial =
-        new PlanTrial(session, ShapeLayout.read(session, shard.getEpoch().tables().getFirst()));
+    PlanDryRun dryRun = createDryRun(session);
     session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM pg_namespace");
     shard.amendPlan(SAME_NAME_PLAN);
-    assertThat(trial.listDependents()).isEmpty();
-    assertThat(trial.listBoundFunctions()).isEmpty();
+    assertThat(dryRun.listDependents()).isEmpty();
+    assertThat(dryRun.listBoundFunctions()).isEmpty();
+  }
+
+  private PlanDryRun createDryRun(SqlSession session) {
+    List<ShapeLayout> layouts = ShapeLayout.readAll(session, shard.getEpoch().tables());
+    return new PlanDryRun(session, layouts.getFirst(), layouts);
   }
 
   private List<String> listBoundFunctions() {
     SqlSession session = shard.connect(Site.A, "twoshape", "pg_catalog");
-    return new PlanTrial(session, ShapeLayout.read(session, shard.getEpoch().tables().getFirst()))
-        .listBoundFunctions();
+    return createDryRun(session).listBoundFunctions();
   }
 
   private String describeBlockersWithTrigger(String statement) {

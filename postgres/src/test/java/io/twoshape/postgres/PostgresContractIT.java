@@ -31,7 +31,10 @@ final class PostgresContractIT extends DriverContract {
                 Stream.generate(
                         () ->
                             new PostgresDriver(
-                                loop, List.of(databases.shard), DrivenShard.LOST_TIMEOUT))
+                                loop,
+                                List.of(databases.shard),
+                                DrivenShard.LOST_TIMEOUT,
+                                DrivenShard.DRAIN_TIMEOUT))
                     .limit(2)
                     .toList());
 

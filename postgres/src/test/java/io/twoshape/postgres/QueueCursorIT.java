@@ -36,10 +36,24 @@ final class QueueCursorIT extends ShapeFixture {
   @Test
   void pollsDoNotReadTheDeadEntriesOfALongSnapshot() {
     owner.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
-    SqlSession admin = shard.connect(Site.A, "admin", "public");
     oldApp.execute(INSERT.formatted(1000, 3999));
     // A read of the queue would count as well.
     shard.waitUntil(() -> newApp.queryLong("SELECT count(city) FROM t") == 3001);
+    awaitPollThatReadsNoEntry();
+  }
+
+  @Test
+  void pollsDoNotReadTheEntriesOfAnOpenTransaction() {
+    owner.execute("BEGIN; " + INSERT.formatted(1000, 3999));
+    oldApp.execute(INSERT.formatted(2, 2));
+    shard.waitUntil(() -> newApp.queryLong("SELECT count(city) FROM t") == 2);
+    awaitPollThatReadsNoEntry();
+    owner.execute("COMMIT");
+    shard.waitUntil(() -> newApp.queryLong("SELECT count(city) FROM t") == 3002);
+  }
+
+  private void awaitPollThatReadsNoEntry() {
+    SqlSession admin = shard.connect(Site.A, "admin", "public");
     String readCount =
         "SELECT pg_stat_get_tuples_returned('twoshape.queue'::regclass) + pg_stat_get_tuples_returned('twoshape.queue_pkey'::regclass)";
     String scanCount =
@@ -48,7 +62,8 @@ final class QueueCursorIT extends ShapeFixture {
         () -> {
           long firstReadCount = admin.queryLong(readCount);
           long firstScanCount = admin.queryLong(scanCount);
-          shard.waitUntil(() -> admin.queryLong(scanCount) > firstScanCount);
+          // Another session may report a scan, but not this many.
+          shard.waitUntil(() -> admin.queryLong(scanCount) > firstScanCount + 10);
           return admin.queryLong(readCount) == firstReadCount;
         });
   }

@@ -1,9 +1,11 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.plan.Access;
 import io.twoshape.postgres.sql.Sql;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -25,7 +27,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -39,6 +41,9 @@ final class RandomClientsIT extends ShapeFixture {
   private static final List<Integer> IDS = List.of(1, 2, 101);
   private static final String PLAN =
       GRAMS_PLAN + "  - add_column: {column: tag, type: integer, old_shape_value: 3, default: 4}\n";
+
+  private static final String TABLE_PLAN =
+      GRAMS_PLAN + "  - add_column: {column: tag, type: integer, default: 4}\naccess: table\n";
 
   private enum Kind {
     /** Assigns every column that the client's version declares. */
@@ -58,11 +63,15 @@ final class RandomClientsIT extends ShapeFixture {
     CHANGE_KEY
   }
 
-  /** The loaded rows are by id, with their values by column name. */
+  /** The rows are by id, with their values by column name. Edits change only the loaded ones. */
   private record Client(
-      boolean isNew, Kind kind, Map<Integer, Map<String, @Nullable String>> loadedRows) {
+      boolean isNew,
+      boolean usesView,
+      Kind kind,
+      Map<Integer, Map<String, @Nullable String>> loadedRows,
+      Map<Integer, Map<String, @Nullable String>> uneditedRows) {
     String getRelation() {
-      return isNew ? "t_v2.t" : "public.t";
+      return usesView ? "t_v2.t" : "public.t";
     }
 
     List<String> listDeclaredNames() {
@@ -93,6 +102,12 @@ final class RandomClientsIT extends ShapeFixture {
       }
     }
 
+    /** Stores both shapes' values as they were loaded. */
+    void restoreValues(Map<String, @Nullable String> row) {
+      assignValue("weight", row.get("weight"));
+      grams = row.get("grams") == null ? null : Long.valueOf(row.get("grams"));
+    }
+
     @Override
     public String toString() {
       return weight + " " + grams + " " + tag + " " + note;
@@ -101,6 +116,7 @@ final class RandomClientsIT extends ShapeFixture {
 
   private final Map<Integer, ModelRow> model = new TreeMap<>();
   private final Random random = new Random();
+  private Access access = Access.VIEW;
 
   @AutoClose
   private final Connection connection =
@@ -110,32 +126,51 @@ final class RandomClientsIT extends ShapeFixture {
   RandomClientsIT() throws Exception {}
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void tableEqualsTheModelAfterEachSave(long seed) throws Exception {
+  @CsvSource({
+    "VIEW, 1, true",
+    "VIEW, 2, true",
+    "VIEW, 3, false",
+    "TABLE, 1, true",
+    "TABLE, 2, false"
+  })
+  void tableEqualsTheModelAfterEachSave(Access planAccess, long seed, boolean partitioned)
+      throws Exception {
     random.setSeed(seed);
+    access = planAccess;
+    String partitions =
+        """
+        PARTITION BY RANGE (id);
+        CREATE TABLE t_low PARTITION OF t FOR VALUES FROM (0) TO (100); CREATE TABLE t_high PARTITION OF t DEFAULT
+        """;
     shard.createTables(
         """
-        CREATE TABLE t (id int PRIMARY KEY, weight bigint DEFAULT 1, note int) PARTITION BY RANGE (id);
-        CREATE TABLE t_low PARTITION OF t FOR VALUES FROM (0) TO (100); CREATE TABLE t_high PARTITION OF t DEFAULT;
-        INSERT INTO t (id) VALUES (1), (2), (101)
-        """);
-    IDS.forEach(id -> resetModelRow(id, false));
+        CREATE TABLE t (id int PRIMARY KEY, weight bigint %s, note int) %s;
+        INSERT INTO t (id, weight) VALUES (1, 1), (2, 1), (101, 1)
+        """
+            .formatted(access == Access.VIEW ? "DEFAULT 1" : "", partitioned ? partitions : ""));
+    for (int id : IDS) {
+      resetModelRow(id, false).assignValue("weight", "1");
+    }
     shard.setPaused(true);
-    shard.startMigration(PLAN);
+    shard.startMigration(access == Access.VIEW ? PLAN : TABLE_PLAN);
     List<Client> clients = new ArrayList<>();
     for (Kind kind : Kind.values()) {
       for (boolean isNew : List.of(false, true)) {
-        Client client = new Client(isNew, kind, new HashMap<>());
+        Client client =
+            new Client(
+                isNew, isNew && access == Access.VIEW, kind, new HashMap<>(), new HashMap<>());
         clients.add(client);
         // The first saves are of rows from before the conversion.
-        for (int id : IDS) {
-          client.loadedRows().put(id, loadRow(client, id));
-        }
+        reloadRows(client, IDS);
       }
     }
     shard.setPaused(false);
     shard.advanceTo(Phase.DUAL_SHAPE);
     stopDriver();
+    for (Client client : clients) {
+      // Only a view has the new shape's values before the conversion.
+      reloadRows(client, client.isNew() && !client.usesView() ? IDS : List.of());
+    }
 
     Set<Kind> usedKinds = EnumSet.noneOf(Kind.class);
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -146,7 +181,7 @@ final class RandomClientsIT extends ShapeFixture {
       Client client = pickValue(clients);
       int id = pickValue(IDS);
       if (random.nextInt(10) < 4) {
-        client.loadedRows().put(id, loadRow(client, id));
+        reloadRows(client, List.of(id));
       }
       Map<String, @Nullable String> row = Objects.requireNonNull(client.loadedRows().get(id));
       editRow(client, row);
@@ -158,6 +193,14 @@ final class RandomClientsIT extends ShapeFixture {
     assertThat(usedKinds).containsExactly(Kind.values());
     shard.startNextTerm();
     assertThat(shard.verifyRows().mismatch()).isEmpty();
+  }
+
+  private void reloadRows(Client client, List<Integer> ids) throws SQLException {
+    for (int id : ids) {
+      Map<String, @Nullable String> row = loadRow(client, id);
+      client.loadedRows().put(id, row);
+      client.uneditedRows().put(id, new HashMap<>(row));
+    }
   }
 
   private void editRow(Client client, Map<String, @Nullable String> row) {
@@ -183,6 +226,12 @@ final class RandomClientsIT extends ShapeFixture {
             Map<String, @Nullable String> stored = loadRow(client, id);
             List<String> names = new ArrayList<>(row.keySet());
             names.removeIf(name -> Objects.equals(row.get(name), stored.get(name)));
+            if (access == Access.TABLE && isAmbiguous(client, id, row, names)) {
+              executeSql("COMMIT");
+              assertThatThrownBy(() -> updateRow(client, id, row, names))
+                  .hasMessageContaining("load it again");
+              names.clear();
+            }
             yield names.isEmpty() ? names : updateRow(client, id, row, names);
           }
           case UPSERT -> {
@@ -198,6 +247,9 @@ final class RandomClientsIT extends ShapeFixture {
                         Sql.formatList(declared, name -> Sql.quoteValue(row.get(name))),
                         Sql.formatList(
                             List.copyOf(row.keySet()), name -> name + " = excluded." + name)));
+            if (access == Access.TABLE) {
+              var _ = resetModelRow(id, client.isNew());
+            }
             yield declared;
           }
           case INSERT_DEFAULTS -> {
@@ -222,9 +274,35 @@ final class RandomClientsIT extends ShapeFixture {
           }
         };
     ModelRow expected = Objects.requireNonNull(model.get(id));
+    // In the table, an added column is an ordinary one, and an unedited row is stored as written.
     written.stream()
-        .filter(declared::contains)
+        .filter(name -> declared.contains(name) || (access == Access.TABLE && name.equals("tag")))
         .forEach(name -> expected.assignValue(name, row.get(name)));
+    if (access == Access.TABLE
+        && written.contains("twoshape_stamp")
+        && hasStamp(row)
+        && !isEdited(client, id, row)) {
+      expected.restoreValues(row);
+    }
+  }
+
+  /** The save assigns only the other shape's outdated value, because its edit equals the row. */
+  private static boolean isAmbiguous(
+      Client client, int id, Map<String, @Nullable String> row, List<String> names) {
+    return hasStamp(row)
+        && isEdited(client, id, row)
+        && names.contains(client.isNew() ? "weight" : "grams")
+        && !names.contains(client.listDeclaredNames().getFirst());
+  }
+
+  private static boolean isEdited(Client client, int id, Map<String, @Nullable String> row) {
+    String name = client.listDeclaredNames().getFirst();
+    return !Objects.equals(
+        row.get(name), Objects.requireNonNull(client.uneditedRows().get(id)).get(name));
+  }
+
+  private static boolean hasStamp(Map<String, @Nullable String> row) {
+    return !"".equals(row.get("twoshape_stamp"));
   }
 
   private List<String> updateRow(
@@ -245,16 +323,16 @@ final class RandomClientsIT extends ShapeFixture {
     deleteRow(client, id);
     List<@Nullable String> values = new ArrayList<>(List.of(Integer.toString(id)));
     client.listDeclaredNames().forEach(name -> values.add(row.get(name)));
-    if (client.isNew()) {
+    if (client.usesView()) {
       values.add(null);
     }
     getCopyManager()
         .copyIn(
             "COPY public.t (id, %s) FROM STDIN (DELIMITER ',', NULL 'null')"
                 .formatted(
-                    client.isNew()
+                    client.usesView()
                         ? "twoshape_4_grams, twoshape_5_tag, note, weight"
-                        : "weight, note"),
+                        : String.join(", ", client.listDeclaredNames())),
             new StringReader(String.join(",", values)));
     return client.listDeclaredNames();
   }
@@ -262,14 +340,15 @@ final class RandomClientsIT extends ShapeFixture {
   /** The model gets the defaults for the insert that follows. */
   private void deleteRow(Client client, int id) throws SQLException {
     executeSql("DELETE FROM " + client.getRelation() + " WHERE id = " + id);
-    resetModelRow(id, client.isNew());
+    var _ = resetModelRow(id, client.isNew());
   }
 
-  private void resetModelRow(int id, boolean isNew) {
+  private ModelRow resetModelRow(int id, boolean isNew) {
     ModelRow row = new ModelRow();
-    row.assignValue("weight", "1");
-    row.assignValue("tag", isNew ? "4" : "3");
+    row.assignValue("weight", access == Access.VIEW ? "1" : null);
+    row.assignValue("tag", isNew || access == Access.TABLE ? "4" : "3");
     model.put(id, row);
+    return row;
   }
 
   private Map<String, @Nullable String> loadRow(Client client, int id) throws SQLException {
@@ -291,9 +370,10 @@ final class RandomClientsIT extends ShapeFixture {
         ResultSet result =
             statement.executeQuery(
                 """
-                SELECT id, array_to_string(ARRAY[weight, grams, tag, target.note], ' ', 'null')
-                FROM public.t JOIN t_v2.t AS target USING (id)
-                """)) {
+                SELECT id, array_to_string(ARRAY[t.weight, target.grams, target.tag, target.note], ' ', 'null')
+                FROM public.t JOIN %s.t AS target USING (id)
+                """
+                    .formatted(access == Access.VIEW ? "t_v2" : "public"))) {
       while (result.next()) {
         rows.put(result.getInt(1), result.getString(2));
       }

@@ -60,7 +60,7 @@ abstract class ReleaseFixture extends ShapeFixture {
                 .substring(HEADER.length())
                 .replace(
                     "integer}", isRequired(release) ? "integer, nullable: false}" : "integer}");
-    Table table = shard.inspectPlan(plan).table();
+    Table table = shard.inspectPlan(plan).tables().getFirst();
     stopDriver();
     commitPlan(plan, table, state);
     commitPlan(NEXT_PLAN, shard.getEpoch().tables().getFirst(), state);

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 
 /** A database whose table t migrates from shape v1 to v2, with a session for each user of it. */
@@ -21,6 +23,8 @@ abstract class ShapeFixture {
   static final String GRAMS_PLAN =
       HEADER
           + "  - transform: {columns: [weight], into: [{name: grams, type: integer}], up: {grams: weight * 1000}, down: {weight: grams / 1000}}\n";
+
+  static final String TABLE_ACCESS = "access: table\n";
 
   /** Changes the unit and keeps the name, so that a statement in the wrong shape still runs. */
   static final String SAME_NAME_PLAN = GRAMS_PLAN.replace("grams", "weight");
@@ -44,12 +48,13 @@ abstract class ShapeFixture {
 
   ShapeFixture() throws Exception {}
 
-  /** Returns the shipped address plan for table t, without its move. */
+  /** Returns the shipped address plan for table t, without its move, and with a view. */
   static String readAddressPlan() {
     try {
       return Files.readString(Path.of("../examples/postgres/split-address.yaml"))
           .replace("table: shipments", "table: t")
-          .replace("target_site: b\n", "");
+          .replace("target_site: b\n", "")
+          .replace(TABLE_ACCESS, "");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -57,6 +62,27 @@ abstract class ShapeFixture {
 
   static void assertRefused(SqlSession session, String sql, String expectedMessage) {
     assertThatThrownBy(() -> session.execute(sql), sql).hasMessageContaining(expectedMessage);
+  }
+
+  /** At least one write precedes {@code steps}, and one follows them. */
+  static void runUnderWriter(Runnable write, Runnable steps) {
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    write.run();
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              while (isRunning.get()) {
+                write.run();
+              }
+              write.run();
+            },
+            Thread::startVirtualThread);
+    try {
+      steps.run();
+    } finally {
+      isRunning.set(false);
+    }
+    writer.join();
   }
 
   final void migrateTo(Phase phase, String tables, String plan) {

@@ -20,7 +20,7 @@ final class ShapeUsageIT extends ShapeFixture {
   private static final String NEW_PATH = "t_v2, public";
   private static final String RENAME_PLAN =
       HEADER + "  - rename_column: {from: weight, to: mass}\n";
-  private static final String WRITTEN_SHAPES =
+  static final String WRITTEN_SHAPES =
       """
       SELECT concat_ws(' ', CASE WHEN pg_stat_get_xact_numscans('twoshape.source_writes'::regclass) > 0 THEN 'v1' END,
                             CASE WHEN pg_stat_get_xact_numscans('twoshape.target_writes'::regclass) > 0 THEN 'v2' END)
@@ -90,6 +90,21 @@ final class ShapeUsageIT extends ShapeFixture {
     softly.assertAll();
     assertThat(shard.queryAsAdmin(Site.A, "COPY t (id) FROM PROGRAM 'echo 2'; " + WRITTEN_SHAPES))
         .containsExactly("v1");
+  }
+
+  @Test
+  void actionOfAnOldForeignKeyIsNoUseOfTheOldShape() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE
+            + """
+            ; CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (5);
+            ALTER TABLE t ADD FOREIGN KEY (weight) REFERENCES parents ON UPDATE CASCADE ON DELETE SET NULL
+            """,
+        GRAMS_PLAN);
+    expectShapes("", "public", "DELETE FROM parents", "UPDATE parents SET id = 6");
+    expectShapes("v1", "public", "UPDATE t SET weight = NULL");
+    softly.assertAll();
   }
 
   @Test
@@ -205,7 +220,8 @@ final class ShapeUsageIT extends ShapeFixture {
             AS 'BEGIN RETURN (SELECT count(*) FROM public.barrier); END'
             """,
         SAME_NAME_PLAN);
-    newApp.execute("SET debug_parallel_query = on");
+    newApp.execute(
+        "SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('debug_parallel_query', 'force_parallel_mode')");
     owner.execute("BEGIN; LOCK barrier");
     CompletableFuture<Void> query =
         CompletableFuture.runAsync(() -> newApp.execute("SELECT pass_barrier(weight) FROM t"));
@@ -244,6 +260,14 @@ final class ShapeUsageIT extends ShapeFixture {
     assertThat(listShapes(oldApp, "SELECT"))
         .as("the shapes after a read between two samples")
         .contains("v1");
+  }
+
+  @Test
+  void statementCountsForTheNameThatItGivesARenamedTable() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, HEADER + "  - rename_table: {to: u}");
+    var _ = takeSample();
+    assertThat(listShapes(oldApp, "SELECT note FROM u")).containsOnly("v2");
+    assertThat(listShapes(oldApp, "SELECT note FROM t")).contains("v1");
   }
 
   private String findStoredGrams() {

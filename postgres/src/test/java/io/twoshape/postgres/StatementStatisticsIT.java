@@ -76,6 +76,21 @@ final class StatementStatisticsIT {
   }
 
   @Test
+  void queriesOfAnOldForeignKeyAreNoUseOfTheOldShape() {
+    var _ =
+        shard.queryAsAdmin(
+            Site.A,
+            """
+            CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (5);
+            ALTER TABLE t ADD FOREIGN KEY (weight) REFERENCES parents ON UPDATE CASCADE ON DELETE CASCADE;
+            ALTER TABLE t_high ADD FOREIGN KEY (weight) REFERENCES parents
+            """);
+    var _ = listOldUsages("app");
+    assertThat(listOldUsages("admin", "UPDATE parents SET id = 6", "DELETE FROM parents"))
+        .isEmpty();
+  }
+
+  @Test
   void baselineShowsTheNextSamplerWhatNoneHasSeen() {
     try (SqlSession session = shard.connect(Site.A, "app", "public")) {
       session.execute("SELECT weight FROM t");

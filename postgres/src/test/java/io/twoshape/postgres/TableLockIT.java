@@ -30,7 +30,9 @@ final class TableLockIT extends ShapeFixture {
     assertGateFollowsTheLock(
         new Transition.Amend(
             Plan.parse("plan.yaml", GRAMS_PLAN)
-                .amend(shard.inspectPlan(GRAMS_PLAN).table(), shard.getEpoch().number() + 1)));
+                .amend(
+                    shard.inspectPlan(GRAMS_PLAN).tables().getFirst(),
+                    shard.getEpoch().number() + 1)));
     shard.rollBackTo(Phase.BASELINE);
     assertGateFollowsTheLock(new Transition.Discard(null));
   }
@@ -91,7 +93,7 @@ final class TableLockIT extends ShapeFixture {
     SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
     Epoch rolledBack =
         Transitions.applyTransition(shard.getEpoch(), new Transition.Rollback(false, false));
-    String preparation = ShapeScripts.planEpoch(driver, rolledBack).preparation();
+    String preparation = ShapeScripts.planEpoch(driver, rolledBack).formatPreparation();
     oldApp.execute("BEGIN; TABLE t");
     assertRefused(driver, preparation, "lock timeout on table");
     oldApp.execute("COMMIT");
@@ -141,9 +143,8 @@ final class TableLockIT extends ShapeFixture {
 
   private void assertFirstProbeClosesTheGate() {
     shard.startNextTerm();
-    shard.waitUntil(
-        () -> !shard.describeBlockers().contains("the locks of shard 0 have not been read"));
-    assertThat(shard.describeBlockers())
+    assertThat(
+            shard.awaitBlockers(text -> !text.contains("the locks of shard 0 have not been read")))
         .as("the blockers of dual-shape")
         .contains("the lock of table");
   }

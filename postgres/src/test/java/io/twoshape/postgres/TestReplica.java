@@ -1,5 +1,7 @@
 package io.twoshape.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
 import java.nio.file.Files;
@@ -17,6 +19,18 @@ final class TestReplica implements AutoCloseable {
     this.primary = primary;
     primary.runProgram("pg_basebackup", "-D", directory, "-U", "admin", "-N", "-c", "fast");
     Files.createFile(primary.directory.resolve(directory, "standby.signal"));
+  }
+
+  /** Adds the primary's replication slots, which a snapshot of its file system would have. */
+  void copySlots() throws Exception {
+    String source;
+    try (SqlSession admin = primary.connect("postgres", "admin")) {
+      source = admin.queryTexts("SHOW data_directory").getFirst() + "/pg_replslot";
+    }
+    Process copy =
+        new ProcessBuilder("cp", "-a", source, primary.directory.resolve(directory).toString())
+            .start();
+    assertThat(copy.waitFor()).isZero();
   }
 
   void promote(int newPort) throws InterruptedException {

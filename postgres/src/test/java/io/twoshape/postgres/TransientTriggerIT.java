@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ final class TransientTriggerIT {
   TransientTriggerIT() throws Exception {}
 
   @Test
-  @ExpectedFailure("the cutover's closed gates while a row differs")
   void rowThatADroppedTriggerHasChangedBlocksTheCutover() {
     shard.createTables(
         MoveFixture.NOTES
@@ -46,7 +44,27 @@ final class TransientTriggerIT {
             .until(
                 () -> shard.requestGates(CUTOVER),
                 reasons -> reasons.isEmpty() || reasons.contains("differs"));
-    assertThat(gateReasons).as("the cutover's closed gates while a row differs").isNotEmpty();
+    assertThat(gateReasons).contains("totals", "differs");
+  }
+
+  @Test
+  void dropOfATriggerThatAnInspectionHasSeenLeavesOtherTablesVerified() {
+    shard.createTables(
+        MoveFixture.NOTES
+            + """
+            CREATE TABLE totals (id int PRIMARY KEY, total int);
+            CREATE TRIGGER own BEFORE UPDATE ON totals
+            FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()
+            """);
+    move.prepareCutover();
+    move.endTerm();
+    move.runDdl("DROP TRIGGER own ON totals", Site.B);
+    move.awaitNoSession("query ~ 'DROP TRIGGER own'");
+    assertThat(
+            shard.queryAsAdmin(
+                Site.B,
+                "SELECT twoshape.erase_outdated_fingerprints(); SELECT twoshape.list_unverified_tables()"))
+        .containsExactly("public.totals");
   }
 
   private String readTotal(Site site) {

@@ -109,6 +109,8 @@ final class TwoShapesIT {
     assertThat(
             shard
                 .inspectPlan(CODE_PLAN.replace("int(code)", "'1 / (int(code) - 1)'"))
+                .parts()
+                .getFirst()
                 .sample()
                 .failedCount())
         .isEqualTo(1);
@@ -266,16 +268,15 @@ final class TwoShapesIT {
         """
         CREATE TABLE items (id int PRIMARY KEY, code text NOT NULL DEFAULT random() CHECK (code <> ''), made timestamptz);
         CREATE INDEX by_code ON items (lower(code)); CREATE VIEW codes AS SELECT code FROM items;
-        CREATE TABLE events (body text); CREATE UNLOGGED TABLE cache (id int PRIMARY KEY); CREATE MATERIALIZED VIEW totals AS SELECT 1
+        CREATE TABLE events (body json); SELECT lo_create(0); CREATE PUBLICATION feed FOR TABLE items
         """);
     assertThat(String.join("\n", shard.inspectPlan("target_site: b\n" + CODE_PLAN).blockers()))
         .contains(
-            "index public.by_code",
-            "constraint items_code_check",
             "view public.codes",
-            "public.events has no primary key",
-            "public.cache is unlogged",
-            "public.totals");
+            "public.events has no usable key",
+            "large objects",
+            "publication feed");
+    shard.createTables("DROP PUBLICATION feed");
     String dayPlan =
         HEADER
             + "- transform: {columns: [made], into: [{name: day, sql_type: date}], sql_up: {day: '%s'}, sql_down: {made: 'NULL::timestamptz'}}";

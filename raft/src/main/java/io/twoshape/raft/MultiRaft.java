@@ -116,6 +116,11 @@ public final class MultiRaft implements RaftHost {
   }
 
   @Override
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  @Override
   public List<Integer> getStoredGroupIds() {
     return node.getLog().getStoredGroupIds();
   }

@@ -133,8 +133,10 @@ public interface RaftGroup {
    * Begins a new incarnation that keeps this replica's log, with this node as its only voter and
    * the other members as learners. Entries that this log lacks are lost, so the caller must know
    * that the current voters can never form a quorum again. The same entry holds {@code command}.
+   *
+   * @param incarnationMin the new incarnation is at least this one
    */
-  void forceSoleVoter(byte[] command);
+  void forceSoleVoter(byte[] command, long incarnationMin);
 
   LogPosition getLastPosition();
 

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All replicas of one node, on one shared write-ahead log. Use it on the event loop only. */
 public interface RaftHost {
+  int getNodeId();
+
   /** Returns the groups that the log holds. The owner opens each at start-up. */
   List<Integer> getStoredGroupIds();
 

@@ -58,6 +58,44 @@ final class HalfBrokenNodeTest {
   }
 
   @Test
+  void leadershipLeavesANodeThatIsShortOfCpuTime() {
+    RaftTestCluster cluster = startBalancedCluster();
+
+    starveNodes(cluster, List.of(1), Duration.ofSeconds(6));
+    assertThat(listLeaderIds(cluster)).doesNotContain(1).endsWith(2, 3);
+
+    cluster.world.runFor(Duration.ofSeconds(20));
+    assertThat(listLeaderIds(cluster)).doesNotContain(1);
+
+    cluster.world.runFor(Duration.ofSeconds(20));
+    assertThat(listLeaderIds(cluster)).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void briefCpuShortageAfterEachCutoverMovesNoLeader() {
+    RaftTestCluster cluster = startBalancedCluster();
+    long term = cluster.getStatus(1).term();
+
+    for (int i = 0; i < 10; i++) {
+      starveNodes(cluster, List.of(1), Duration.ofSeconds(1));
+      cluster.world.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(cluster.getStatus(1).term()).isEqualTo(term);
+  }
+
+  @Test
+  void cpuShortageOfAllNodesMovesNoLeader() {
+    RaftTestCluster cluster = startBalancedCluster();
+    long term = cluster.getStatus(1).term();
+
+    starveNodes(cluster, cluster.listNodeIds(), Duration.ofSeconds(20));
+    cluster.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.getStatus(1).term()).isEqualTo(term);
+  }
+
+  @Test
   void oneStallMovesNoLeader() {
     RaftTestCluster cluster = startBalancedCluster();
     long term = cluster.getStatus(1).term();
@@ -85,6 +123,17 @@ final class HalfBrokenNodeTest {
     cluster.world.runFor(RaftTestCluster.SETTLE_TIME);
     assertThat(listLeaderIds(cluster)).containsExactly(1, 2, 3);
     return cluster;
+  }
+
+  /** No stall is long enough to make a message late. */
+  private static void starveNodes(
+      RaftTestCluster cluster, List<Integer> nodeIds, Duration duration) {
+    for (long millis = 0; millis < duration.toMillis(); millis += 35) {
+      nodeIds.forEach(id -> cluster.getNode(id).process.pause());
+      cluster.world.runFor(Duration.ofMillis(30));
+      nodeIds.forEach(id -> cluster.getNode(id).process.resume());
+      cluster.world.runFor(Duration.ofMillis(5));
+    }
   }
 
   /** Takes a third of the nodes' time. */

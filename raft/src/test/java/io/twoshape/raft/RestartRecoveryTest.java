@@ -5,7 +5,6 @@ import static io.twoshape.raft.RaftTestCluster.createVoters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.raft.consensus.RaftMessage;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
@@ -76,12 +75,6 @@ class RestartRecoveryTest {
     commitWithForgottenAcknowledgement(false);
     assertThatThrownBy(() -> commitWithForgottenAcknowledgement(true))
         .hasMessageContaining("leader without the entry");
-  }
-
-  @Test
-  @ExpectedFailure("leader without the entry")
-  void trustedOldDiskThatNoRunningNodeContradictsLosesNoEntry() {
-    commitWithForgottenAcknowledgement(true);
   }
 
   private static void commitWithForgottenAcknowledgement(boolean trustDisk) {

@@ -47,12 +47,17 @@ final class BenchMergeCommand implements Callable<Integer> {
           "Instead of --histories, the output of 'check --json' for each slice of the history.")
   List<Path> checkFiles = new ArrayList<>();
 
+  @Option(
+      names = "--allow-missing",
+      description = "Merge although generators were lost. The report then fails, and names them.")
+  boolean allowMissing;
+
   @Mixin ReportOptions output;
 
   @Override
   public Integer call() throws IOException {
     ReportOptions.validateOutputFile(output.reportFile);
-    List<GeneratorReport> parts = GeneratorReport.readAll(partFiles);
+    List<GeneratorReport> parts = GeneratorReport.readAll(partFiles, allowMissing);
     if (historyFiles.isEmpty() == checkFiles.isEmpty()) {
       throw CommandException.forBadInput("give either --histories or --checks");
     }

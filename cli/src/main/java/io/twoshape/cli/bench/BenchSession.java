@@ -20,6 +20,7 @@ import io.twoshape.testkit.report.GeneratorReport;
 import io.twoshape.testkit.report.ReportBuilder;
 import io.twoshape.testkit.rowstore.StoreDatabase;
 import io.twoshape.testkit.run.BenchRun;
+import io.twoshape.testkit.run.RunDeadline;
 import io.twoshape.testkit.run.RunOptions;
 import io.twoshape.testkit.scenario.PostgresSetup;
 import io.twoshape.testkit.scenario.Scenario;
@@ -63,8 +64,8 @@ final class BenchSession implements AutoCloseable {
             arguments.threadCount,
             arguments.getClockError(),
             scenario.postgres() == null ? PLAN_FILE : POSTGRES_PLAN_FILE,
-            Objects.requireNonNullElse(
-                arguments.historyFile, workDirectory.resolve("history.bin")));
+            Objects.requireNonNullElse(arguments.historyFile, workDirectory.resolve("history.bin")),
+            new RunDeadline(arguments.deadline, arguments.stopFile));
     cleanup = new ExitGuard(this::cleanWorkDirectory);
   }
 
@@ -82,7 +83,8 @@ final class BenchSession implements AutoCloseable {
             ? new StoreDatabase(cluster, SCHEMA_FILE)
             : new PostgresDatabase(
                 cluster,
-                Route.createForPgbouncers(pgbouncers),
+                Route.createForPgbouncers(
+                    pgbouncers, cluster.getDirectory().getConfig().shardCount()),
                 new Logins(null),
                 options.planFile());
     GeneratorReport report = BenchRun.runScenario(scenario, options, database, progress);
@@ -110,6 +112,7 @@ final class BenchSession implements AutoCloseable {
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-XX:+UseSerialGC",
+        "-XX:TieredStopAtLevel=1",
         "-Xmx256m",
         "-cp",
         System.getProperty("java.class.path"),

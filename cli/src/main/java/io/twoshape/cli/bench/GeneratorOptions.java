@@ -64,6 +64,19 @@ final class GeneratorOptions {
           "With --generator, the bound on the error of this machine's clock (default: 100ms).")
   Duration clockError = Duration.ofMillis(100);
 
+  @Option(
+      names = "--deadline",
+      paramLabel = "DURATION",
+      description =
+          "End the steps this long after the start. The run is still audited and reported.")
+  @Nullable Duration deadline;
+
+  @Option(
+      names = "--stop-file",
+      paramLabel = "FILE",
+      description = "End the steps as --deadline does, once FILE exists.")
+  @Nullable Path stopFile;
+
   Duration getClockError() {
     return share.count() == 1 ? Duration.ZERO : clockError;
   }

@@ -64,8 +64,6 @@ final class ReportOptions {
         writes.p99Ms(),
         reads.count(),
         reads.p99Ms());
-    return report.run() == null || report.run().failure().isEmpty()
-        ? ExitStatus.DONE
-        : ExitStatus.FAILED;
+    return report.failure().isEmpty() ? ExitStatus.DONE : ExitStatus.FAILED;
   }
 }

@@ -9,6 +9,7 @@ import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.TopologyFile;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.operator.ControlRecovery;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "cluster",
     description = "Start, stop, configure and inspect a cluster.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {ClusterStartCommand.class, ConfirmPrimaryCommand.class})
+    subcommands = {ClusterStartCommand.class, ConfirmPrimaryCommand.class, PromoteCommand.class})
 public final class ClusterCommand {
   @Mixin DirectoryOption directory;
 
@@ -90,7 +91,7 @@ public final class ClusterCommand {
           boolean yes) {
     ClusterDirectory cluster = ClusterDirectory.open(directory.getPath());
     ControlRecovery recovery =
-        new ControlRecovery(cluster, cluster.getConfig().loadProvider(), lostSite);
+        new ControlRecovery(cluster, DriverProvider.loadProvider(cluster.getConfig()), lostSite);
     recovery.checkPreconditions();
     Confirmation.confirmRecovery(lostSite, yes);
     recovery.recoverLog();

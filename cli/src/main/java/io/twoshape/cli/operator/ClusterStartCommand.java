@@ -70,7 +70,7 @@ final class ClusterStartCommand implements Runnable {
   @Option(
       names = "--set",
       paramLabel = "NAME=VALUE",
-      description = "A setting, such as memory_mib=2048; see docs/settings.md.")
+      description = "A setting, such as memory_mib=2048; see docs/reference/settings.md.")
   Map<String, String> settings = new LinkedHashMap<>();
 
   @Override
@@ -82,7 +82,9 @@ final class ClusterStartCommand implements Runnable {
     List<NodeEntry> storeNodes = config.selectNodes(NodeInfo.Role.STORE);
     TextTable summary = new TextTable();
     if (storeNodes.isEmpty()) {
-      System.out.printf("Cluster ready: %d control nodes.%n", config.nodes().size());
+      int nodeCount = config.nodes().size();
+      System.out.printf(
+          "Cluster ready: %d control node%s.%n", nodeCount, nodeCount == 1 ? "" : "s");
     } else {
       System.out.printf(
           "Cluster ready: %d nodes, %d shards.%n", config.nodes().size(), config.shardCount());

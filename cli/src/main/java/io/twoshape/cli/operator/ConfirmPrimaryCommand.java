@@ -4,12 +4,15 @@ import io.twoshape.cli.CommandException;
 import io.twoshape.cli.DirectoryOption;
 import io.twoshape.cli.ExitStatus;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.PostgresProvider;
 import io.twoshape.postgres.access.PrimaryConfirmation;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.server.config.ClusterDirectory;
+import io.twoshape.server.driver.DriverProvider;
+import io.twoshape.server.driver.NodeSitePromoter;
 import io.twoshape.server.operator.ControlRecovery;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "confirm-primary",
     description =
-        "Let restarted PostgreSQL primaries accept writes during a move, while there is no control leader and the other site's databases are unreachable.")
+        "Let a primary site that has restarted during a move accept writes, while the other site is unreachable.")
 final class ConfirmPrimaryCommand implements Callable<Integer> {
   private record Result(boolean writable, String message) {}
 
@@ -43,6 +46,10 @@ final class ConfirmPrimaryCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterDirectory cluster = ClusterDirectory.open(directory.getPath());
+    DriverProvider provider = DriverProvider.loadProvider(cluster.getConfig());
+    if (provider.createPromoter(cluster) instanceof NodeSitePromoter promoter) {
+      return confirmStoreSite(promoter);
+    }
     List<Shard> shards = PostgresProvider.listShards(cluster.getConfig());
     if (shards.getFirst().listSites().size() < 2) {
       throw CommandException.forBadInput(
@@ -50,8 +57,7 @@ final class ConfirmPrimaryCommand implements Callable<Integer> {
     }
     Confirmation.confirmPrimary(site, yes);
     Epoch knownEpoch =
-        new ControlRecovery(cluster, cluster.getConfig().loadProvider(), site.getOther())
-            .readNewestLoggedEpoch();
+        new ControlRecovery(cluster, provider, site.getOther()).readNewestLoggedEpoch();
     List<Result> results =
         shards.stream()
             .gather(
@@ -60,6 +66,19 @@ final class ConfirmPrimaryCommand implements Callable<Integer> {
     results.forEach(
         result -> (result.writable() ? System.out : System.err).println(result.message()));
     return results.stream().allMatch(Result::writable) ? ExitStatus.DONE : ExitStatus.FAILED;
+  }
+
+  private int confirmStoreSite(NodeSitePromoter promoter) {
+    Confirmation.confirmNoPromotion(site, yes);
+    List<ShardCopy> shards = promoter.confirmPrimary(site).shards();
+    long servingCount = shards.stream().filter(ShardCopy::serving).count();
+    if (servingCount < shards.size()) {
+      throw CommandException.forFailure(
+          "only %d of the %d shards of site %s accept writes; they also need a control leader, and must be neither the standby, sealed nor fenced"
+              .formatted(servingCount, shards.size(), site));
+    }
+    System.out.printf("Site %s accepts writes.%n", site);
+    return ExitStatus.DONE;
   }
 
   private Result confirmShard(Shard shard, Epoch knownEpoch) {

@@ -7,6 +7,7 @@ import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.driver.DriverProvider;
 import java.io.Console;
+import java.util.List;
 
 /** Asks before a step that cannot be undone. */
 final class Confirmation {
@@ -17,14 +18,11 @@ final class Confirmation {
     StringBuilder warning = new StringBuilder("Contract cannot be rolled back.");
     if (migration.changesShape()) {
       long unparsedCount = status.work().unparsedCount();
-      warning.append(
-          "%nIt retires shape %s of table %s, and deletes these columns at both sites: %s."
-              .formatted(
-                  migration.sourceShape(),
-                  migration.table(),
-                  migration.contractDeletes().isEmpty()
-                      ? "none"
-                      : String.join(", ", migration.contractDeletes())));
+      for (Status.MigratedTable table : migration.tables()) {
+        warning
+            .append(System.lineSeparator())
+            .append(describeContract(table, status.replicating()));
+      }
       warning.append(
           "%nUnparsed rows, which keep their whole text: %s."
               .formatted(
@@ -41,6 +39,24 @@ final class Confirmation {
           .ifPresent(text -> warning.append("%n%s".formatted(text)));
     }
     requireAnswer(warning.toString(), "contract", confirmed);
+  }
+
+  static String describeContract(Status.MigratedTable table, boolean replicating) {
+    List<String> replacedColumns = table.contractReplaces();
+    List<String> deletedColumns =
+        table.contractDeletes().stream().filter(name -> !replacedColumns.contains(name)).toList();
+    String text = "It retires shape %s of table %s.".formatted(table.sourceShape(), table.table());
+    if (!deletedColumns.isEmpty()) {
+      text +=
+          " It deletes these columns%s: %s."
+              .formatted(replicating ? " at both sites" : "", String.join(", ", deletedColumns));
+    }
+    if (!replacedColumns.isEmpty()) {
+      text +=
+          " It replaces these columns with the new ones of the same name: %s."
+              .formatted(String.join(", ", replacedColumns));
+    }
+    return text;
   }
 
   static void confirmDiscard(GatedStep step, boolean confirmed) {
@@ -67,12 +83,43 @@ final class Confirmation {
         confirmed);
   }
 
+  static void confirmRecopy(List<String> databases, boolean confirmed) {
+    requireAnswer(
+        "A new copy deletes everything in these standby databases, and no cutover or rollback can switch to them until it is verified:%n  %s"
+            .formatted(String.join(System.lineSeparator() + "  ", databases)),
+        "recopy",
+        confirmed);
+  }
+
   static void confirmRecovery(Site lostSite, boolean confirmed) {
     requireAnswer(
         "Recovery cannot be undone. Every node and database of site %s must be stopped, and must never start again on its present disk. If the site is only cut off, both sites can accept writes, and its writes are lost."
             .formatted(lostSite),
         "recovery",
         confirmed);
+  }
+
+  static void confirmPromotion(Site lostSite, boolean confirmed) {
+    requireAnswer(
+        "A promotion cannot be undone. Confirm that every node and database of site %s is stopped now. If the site is only cut off or frozen, it accepts writes until it hears of the promotion, and those writes are lost too."
+            .formatted(lostSite),
+        "promotion",
+        confirmed);
+  }
+
+  static void confirmNoPromotion(Site site, boolean confirmed) {
+    requireAnswer(
+        "twoshape takes your word that site %s has not been promoted. Otherwise both sites accept writes until they reach each other, and those of site %s are lost."
+            .formatted(site.getOther(), site),
+        "confirm-primary",
+        confirmed);
+  }
+
+  /** Fails before a step that changes something ahead of its question, if nobody can answer it. */
+  static void requireTerminal(String step, boolean confirmed) {
+    if (!confirmed) {
+      var _ = getConsole(step);
+    }
   }
 
   static void confirmPrimary(Site site, boolean confirmed) {
@@ -83,18 +130,20 @@ final class Confirmation {
         confirmed);
   }
 
+  private static Console getConsole(String step) {
+    return Terminal.findConsole()
+        .orElseThrow(
+            () ->
+                CommandException.forFailure(
+                    step + " needs confirmation, and there is no terminal; pass --yes"));
+  }
+
   private static void requireAnswer(String warning, String step, boolean confirmed) {
     System.err.println(warning);
     if (confirmed) {
       return;
     }
-    Console console =
-        Terminal.findConsole()
-            .orElseThrow(
-                () ->
-                    CommandException.forFailure(
-                        step + " needs confirmation, and there is no terminal; pass --yes"));
-    String answer = String.valueOf(console.readLine("Continue? [y/N] ")).strip();
+    String answer = String.valueOf(getConsole(step).readLine("Continue? [y/N] ")).strip();
     if (!answer.equalsIgnoreCase("y") && !answer.equalsIgnoreCase("yes")) {
       throw CommandException.forFailure(step + " was not confirmed; nothing was changed");
     }

@@ -16,6 +16,6 @@ final class CutoverOptions {
       names = "--decide-at",
       paramLabel = "SITE",
       description =
-          "Where the control voters are during a cutover: source (default), or target, which shortens the pause by a round trip but needs the target to abort.")
+          "Which site decides a cutover on the row store: target (default), or source, which lengthens the pause by a round trip but can abort without the target.")
   @Nullable DecisionSite decideAt;
 }

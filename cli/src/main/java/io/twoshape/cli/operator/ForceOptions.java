@@ -7,7 +7,8 @@ final class ForceOptions {
   @Option(
       names = "--force",
       description =
-          "Skip confirmation and the wait for a shape's traffic to end; never a data-safety gate.")
+          "Skip confirmation and the wait for a shape's traffic to end, and end a PostgreSQL"
+              + " transaction that holds up a cutover. It skips no data-safety gate.")
   boolean force;
 
   @Option(

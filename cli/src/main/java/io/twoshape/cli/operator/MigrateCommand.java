@@ -30,11 +30,13 @@ import io.twoshape.plan.Plan;
 import io.twoshape.server.Json;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,7 +64,10 @@ public final class MigrateCommand {
               description = "Start although a node has less free disk space than the estimate.")
           boolean allowLowDisk,
       @Mixin StepOptions step) {
-    runGoal(new Start(planFile.toString(), Plan.load(planFile).text(), allowLowDisk), step, false);
+    runGoal(
+        new Start(planFile.toString(), Plan.loadTables(planFile).getFirst().text(), allowLowDisk),
+        step,
+        false);
   }
 
   @Command(
@@ -72,7 +77,8 @@ public final class MigrateCommand {
   void amendPlan(
       @Parameters(paramLabel = "PLAN", description = "The plan file.") Path planFile,
       @Mixin StepOptions step) {
-    runGoal(new Amend(planFile.toString(), Plan.load(planFile).text()), step, false);
+    runGoal(
+        new Amend(planFile.toString(), Plan.loadTables(planFile).getFirst().text()), step, false);
   }
 
   @Command(name = "advance", description = "Move forward, waiting for each gate.")
@@ -119,12 +125,15 @@ public final class MigrateCommand {
   void printStatus(
       @Option(names = "--json", description = "Print JSON; with --watch, one object per line.")
           boolean json,
-      @Option(names = "--watch", description = "Repeat every second.") boolean watch)
+      @Option(names = "--watch", description = "Repeat every second.") boolean watch,
+      @Option(names = "--shards", description = "Print one line for each shard instead.")
+          boolean shards)
       throws IOException, InterruptedException {
     OperatorClient client = openSession().getClient();
+    Function<Status, String> format = shards ? ShardText::formatShards : StatusText::formatStatus;
     if (!watch) {
       Status status = client.getStatus();
-      System.out.print(json ? Json.formatIndented(status) + "\n" : StatusText.formatStatus(status));
+      System.out.print(json ? Json.formatIndented(status) + "\n" : format.apply(status));
       return;
     }
 
@@ -132,7 +141,7 @@ public final class MigrateCommand {
     while (!System.out.checkError()) {
       Status status = client.getStatus();
       System.out.println(
-          json ? Json.MAPPER.writeValueAsString(status) : prefix + StatusText.formatStatus(status));
+          json ? Json.MAPPER.writeValueAsString(status) : prefix + format.apply(status));
       Thread.sleep(Duration.ofSeconds(1));
     }
   }
@@ -152,7 +161,9 @@ public final class MigrateCommand {
     // An empty list for a misspelled name would report a shape in use as unused.
     if (shape != null
         && usages.isEmpty()
-        && (status.migration() == null || !status.migration().sourceShape().equals(shape))
+        && (status.migration() == null
+            || status.migration().tables().stream()
+                .noneMatch(table -> table.sourceShape().equals(shape)))
         && client.getEpoch().tables().stream()
             .noneMatch(table -> table.readableShapes().contains(shape))) {
       throw CommandException.forBadInput("no table has a shape " + shape + "; see 'table list'");
@@ -231,6 +242,22 @@ public final class MigrateCommand {
       description = "Check that every row's shapes agree and that the sites are equal.")
   void verifyRows() {
     openSession().runCommand(new Verify());
+  }
+
+  @Command(
+      name = "recopy",
+      description =
+          "PostgreSQL: empty each standby database whose copy is abandoned, copy it again, and verify it.")
+  void recopyStandby(@Mixin StandbyRecopier recopier) {
+    recopier.recopyShards(directory);
+  }
+
+  @Command(
+      name = "move-slot",
+      description =
+          "PostgreSQL: move a consumer's logical slot to the primary, and print its position there.")
+  void moveSlot(@Mixin SlotMoveOptions options) throws InterruptedException {
+    options.moveSlot(directory);
   }
 
   @Command(
@@ -317,7 +344,7 @@ public final class MigrateCommand {
       Confirmation.confirmContract(
           status,
           migration,
-          ClusterDirectory.open(directory.getPath()).getConfig().loadProvider(),
+          DriverProvider.loadProvider(ClusterDirectory.open(directory.getPath()).getConfig()),
           confirmed);
     } else if (goal instanceof Discard) {
       // The discarded shape may belong to another table than the latest migration's.

@@ -8,7 +8,7 @@ import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.CutoverTrace;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
@@ -104,6 +104,7 @@ final class StatusText {
 
   private static String describeRetainedWal(DatabaseStatistics database) {
     Long remainingBytes = database.remainingWalBytes();
+    Long remainingSeconds = database.remainingWalSeconds();
     return "up to %s, for shard %d at site %s%s"
         .formatted(
             ByteSizes.formatBytes(Objects.requireNonNull(database.retainedWalBytes())),
@@ -113,6 +114,9 @@ final class StatusText {
                 ? "; its slot is lost after "
                     + ByteSizes.formatBytes(Math.max(0.0, remainingBytes.doubleValue()))
                     + " more"
+                    + (remainingSeconds == null
+                        ? ""
+                        : ", or %,d s at the current rate".formatted(remainingSeconds))
                 : "");
   }
 
@@ -171,14 +175,14 @@ final class StatusText {
     return table.toString();
   }
 
-  private static String describeCutover(@Nullable CutoverTimeline timeline) {
+  private static String describeCutover(@Nullable CutoverTrace timeline) {
     return timeline == null
         ? ""
         : " (decided at the "
             + timeline.decidedAt()
             + timeline
                 .computeMillisBetween(
-                    CutoverTimeline.Event.SEAL_COMMITTED, CutoverTimeline.Event.LAST_SHARD_OPENED)
+                    CutoverTrace.Event.SEAL_COMMITTED, CutoverTrace.Event.LAST_SHARD_OPENED)
                 .map("; every shard open %.0f ms after the seal"::formatted)
                 .orElse("")
             + ")";
@@ -236,8 +240,12 @@ final class StatusText {
     return migration.planName()
         + (!migration.changesShape()
             ? ""
-            : ", %s %s -> %s"
-                .formatted(migration.table(), migration.sourceShape(), migration.targetShape()))
+            : migration.tables().stream()
+                .map(
+                    table ->
+                        ", %s %s -> %s"
+                            .formatted(table.table(), table.sourceShape(), table.targetShape()))
+                .collect(Collectors.joining()))
         + (migration.targetSite() == null ? "" : ", to site " + migration.targetSite())
         + (migration.finished() ? " (finished)" : "");
   }
@@ -344,7 +352,7 @@ final class StatusText {
             });
   }
 
-  private static String formatSeconds(long seconds) {
+  static String formatSeconds(long seconds) {
     return Duration.ofSeconds(seconds).toString().substring("PT".length()).toLowerCase(Locale.ROOT);
   }
 }

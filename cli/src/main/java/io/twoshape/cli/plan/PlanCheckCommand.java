@@ -10,7 +10,9 @@ import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.driver.PlanCheck;
 import io.twoshape.server.driver.RowSource;
+import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,16 +73,20 @@ final class PlanCheckCommand implements Callable<Integer> {
     if (schemaFile != null && databaseOptions.isSpecified()) {
       throw CommandException.forBadInput("--schema cannot be combined with --database");
     }
-    Plan plan = Plan.load(planFile);
-    PlanCheckReporter reporter = new PlanCheckReporter(command.commandLine().getOut(), plan);
+    List<Plan> plans = Plan.loadTables(planFile);
+    PrintWriter output = command.commandLine().getOut();
     if (schemaFile != null) {
-      reporter.printShapes(plan.attach(plan.selectTable(SchemaFile.load(schemaFile)), 1));
+      Plan plan = Plan.requireOneTable(plans);
+      new PlanCheckReporter(output, plan)
+          .printShapes(plan.attach(plan.selectTable(SchemaFile.load(schemaFile)), 1));
       return ExitStatus.DONE;
     }
     try (RowSource source = openRowSource()) {
-      reporter.reportCheck(
+      PlanCheckReporter.reportChecks(
+          output,
+          plans,
           source.checkPlan(
-              plan, new PlanCheck.Options(sampleSize, nodeRowsPerSecond, linkMegabitsPerSecond)));
+              plans, new PlanCheck.Options(sampleSize, nodeRowsPerSecond, linkMegabitsPerSecond)));
     }
     return ExitStatus.DONE;
   }

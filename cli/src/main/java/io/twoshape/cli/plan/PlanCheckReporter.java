@@ -6,13 +6,34 @@ import io.twoshape.plan.Plan;
 import io.twoshape.server.driver.PlanCheck;
 import io.twoshape.server.driver.PlanCheck.Outcome;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 
 /** Turns the result of checking {@code plan} into output and an exit status. */
 record PlanCheckReporter(PrintWriter output, Plan plan) {
-  /** Prints {@code check}, then throws {@link CommandException} for a blocker or a failed row. */
-  void reportCheck(PlanCheck check) {
+  /**
+   * Prints each table's check, then throws {@link CommandException} for a blocker or a failed row.
+   */
+  static void reportChecks(PrintWriter output, List<Plan> plans, List<PlanCheck> checks) {
+    boolean hasBlockers = checks.stream().anyMatch(PlanCheck::hasBlockers);
+    for (int index = 0; index < plans.size(); index++) {
+      if (index > 0) {
+        output.println();
+      }
+      new PlanCheckReporter(output, plans.get(index)).printCheck(checks.get(index), hasBlockers);
+    }
+    if (hasBlockers) {
+      throw CommandException.forFailure("the plan cannot start until every blocker is removed");
+    }
+    if (checks.stream().anyMatch(check -> check.countRows(Outcome.FAILED) > 0)) {
+      throw CommandException.forFailure(
+          "the plan cannot translate some rows, which would block the read flip");
+    }
+  }
+
+  /** A blocker of any table keeps every table from being sampled. */
+  private void printCheck(PlanCheck check, boolean hasBlockers) {
     if (!check.hasBlockers()) {
       printShapes(check.table());
     } else {
@@ -21,7 +42,7 @@ record PlanCheckReporter(PrintWriter output, Plan plan) {
     check.findings().forEach(this::printFinding);
     if (check.countSampledRows() > 0) {
       printOutcomes(check);
-    } else if (!check.hasBlockers() && !plan.operations().isEmpty()) {
+    } else if (!hasBlockers && !plan.operations().isEmpty()) {
       output.println("The table has no rows to try it on.");
     }
     if (!check.estimates().isEmpty()) {
@@ -30,13 +51,6 @@ record PlanCheckReporter(PrintWriter output, Plan plan) {
     }
     if (check.countRows(Outcome.LOSSY) > 0) {
       output.printf("%nThe plan is lossy: contract would need corrected rows, or --accept-loss.%n");
-    }
-    if (check.hasBlockers()) {
-      throw CommandException.forFailure("the plan cannot start until every blocker is removed");
-    }
-    if (check.countRows(Outcome.FAILED) > 0) {
-      throw CommandException.forFailure(
-          "the plan cannot translate some rows, which would block the read flip");
     }
   }
 

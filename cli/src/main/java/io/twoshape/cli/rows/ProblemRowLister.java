@@ -11,6 +11,7 @@ import io.twoshape.server.driver.RowSource.ProblemRow;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,44 +47,57 @@ public final class ProblemRowLister {
 
   @Mixin TableOption tableOption = new TableOption();
 
-  /** Prints each selected row's key, version and reason as JSON Lines. */
+  /**
+   * Prints each selected row's key, version and reason as JSON Lines. With several tables, each
+   * line names its own.
+   */
   public void printRows(DirectoryOption directory) {
     RowProblem problem = selection.getProblem();
     try (RowSource source = directory.openRowSource()) {
       List<Table> tables = source.listTables();
-      Table table =
+      List<Table> changing =
           tables.stream()
               .filter(candidate -> candidate.migration() != null && !candidate.isRolledBack())
-              .findFirst()
-              .filter(_ -> tableOption.name == null)
-              .orElseGet(() -> tableOption.selectTable(tables));
-      // The purge of a restored shard can have kept the old values of lossy rows.
-      boolean outlastsContract =
-          problem == RowProblem.UNPARSED
-              || (problem == RowProblem.LOSSY && !table.retiredShapes().isEmpty());
-      if (!outlastsContract && table.migration() == null) {
-        throw CommandException.forFailure(
-            "table "
-                + table.name()
-                + " has no migration; 'plan check' tries a plan before it starts");
-      }
-      LongAdder rowCount = new LongAdder();
-      source.listProblemRows(
-          table,
-          problem,
-          rows -> {
-            printPage(rows);
-            rowCount.add(rows.size());
-          });
-      System.err.printf(
-          "Listed %s of %s.%n", RowCounts.formatRowCount(rowCount.sum()), table.name());
+              .toList();
+      List<Table> selected =
+          changing.isEmpty() || tableOption.name != null
+              ? List.of(tableOption.selectTable(tables))
+              : changing;
+      selected.forEach(table -> printTable(source, table, problem, selected.size() > 1));
     }
   }
 
-  private static void printPage(List<ProblemRow> rows) {
+  private static void printTable(
+      RowSource source, Table table, RowProblem problem, boolean printsName) {
+    // The purge of a restored shard can have kept the old values of lossy rows.
+    boolean outlastsContract =
+        problem == RowProblem.UNPARSED
+            || (problem == RowProblem.LOSSY && !table.retiredShapes().isEmpty());
+    if (!outlastsContract && table.migration() == null) {
+      throw CommandException.forFailure(
+          "table "
+              + table.name()
+              + " has no migration; 'plan check' tries a plan before it starts");
+    }
+    LongAdder rowCount = new LongAdder();
+    source.listProblemRows(
+        table,
+        problem,
+        rows -> {
+          printPage(rows, printsName ? table.name() : null);
+          rowCount.add(rows.size());
+        });
+    System.err.printf("Listed %s of %s.%n", RowCounts.formatRowCount(rowCount.sum()), table.name());
+  }
+
+  private static void printPage(List<ProblemRow> rows, @Nullable String tableName) {
     StringBuilder lines = new StringBuilder();
     for (ProblemRow row : rows) {
-      Row.Builder line = Row.builder().set("key", row.key());
+      Row.Builder line = Row.builder();
+      if (tableName != null) {
+        line.set("table", tableName);
+      }
+      line.set("key", row.key());
       if (row.version() != null) {
         line.set("version", row.version());
       }

@@ -157,6 +157,44 @@ class BenchIT {
   }
 
   @Test
+  void stopFileCancelsAWaitingCommandAndDeadlineEndsAWait() throws Exception {
+    Path reportFile = directory.resolve("report.json");
+    Path stopFile = directory.resolve("stop");
+    try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"));
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(
+              cluster
+                  .runCommand(1, "bench " + writeScenario("- wait: 1h") + " --seed 2 --deadline 1s")
+                  .output())
+          .contains("FAILED: 0 violations", "ended early: the --deadline has passed");
+
+      // The clients keep the old shape, so contract waits for ever.
+      Path scenario = writeScenario("- advance: contract");
+      Future<CommandRun> run =
+          executor.submit(
+              () ->
+                  cluster.runCommand(
+                      1,
+                      "bench %s --stop-file %s --report %s"
+                          .formatted(scenario, stopFile, reportFile)));
+      try {
+        Awaitility.await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> cluster.getStatus().goal().contains("contract"));
+      } finally {
+        Files.createFile(stopFile);
+      }
+
+      assertThat(run.get().output()).contains("FAILED: 0 violations", "the --stop-file");
+      assertThat(cluster.getStatus().goal()).isEmpty();
+    }
+    JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
+    assertThat(report.at("/check/counts/audited_rows").asLong()).isGreaterThan(2000);
+    assertThat(report.at("/switches/0/app_servers/pauses/p50_ms").asDouble()).isPositive();
+    assertThat(report.at("/latency/overall/machine/fsync/count").asLong()).isPositive();
+  }
+
+  @Test
   void terminatedRunLeavesNoProcessAndNoWorkDirectory() throws Exception {
     Path scenario =
         writeScenario(

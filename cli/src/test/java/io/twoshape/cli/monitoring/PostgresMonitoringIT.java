@@ -18,6 +18,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
 class PostgresMonitoringIT {
+  private static final String PLAN =
+      """
+      name: move
+      table: t
+      from: v1
+      to: v2
+      target_site: b
+      operations:
+        - split_column: {column: old, into: [head, tail], separator: ","}
+      """;
+
   @TempDir Path directory;
 
   @Test
@@ -28,16 +39,34 @@ class PostgresMonitoringIT {
     try (Browser browser = Browser.launch(directory.resolve("profile"));
         PostgresCluster nodes = new PostgresCluster(directory);
         SqlSession owner = serverA.connect(source, "owner")) {
-      owner.execute("CREATE TABLE public.t (id int PRIMARY KEY); INSERT INTO public.t VALUES (1)");
+      owner.execute(
+          """
+          CREATE TABLE public.t (id int PRIMARY KEY, old text);
+          INSERT INTO public.t SELECT generate_series(1, 5000), 'a,b'; ANALYZE public.t
+          """);
       nodes.startNodes(
           serverA.createUrl(source, "twoshape"),
           serverB.createUrl(serverB.createDatabase(), "twoshape"));
       TestCluster cluster = nodes.attachNodes();
-      Path plan = Files.writeString(directory.resolve("plan.yaml"), "name: move\ntarget_site: b\n");
+      Path plan = Files.writeString(directory.resolve("plan.yaml"), PLAN);
+      nodes.runCommand("migrate throttle 20");
       nodes.runCommand("migrate start " + plan);
       browser.driver().get(DashboardUrl.format(cluster.getDirectory()));
-      browser.waitForText("#traffic", "no data");
-      String token = cluster.getDirectory().getCredentials().readMonitorToken();
+      browser.waitForText("#latency", "no data");
+      Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .pollInSameThread()
+          .untilAsserted(
+              () -> {
+                assertThat(browser.driver().findElement(By.id("shard-table")).getText())
+                    .containsPattern("0 – backfill \\d+% \\d");
+                assertThat(readShardLines(nodes)).containsPattern("0 +- +backfill .*\\d+% +\\d");
+                assertThat(scrapeMetrics(cluster))
+                    .contains(
+                        "twoshape_shard_task_remaining_seconds{shard=\"0\",task=\"backfill\"}",
+                        "twoshape_task_running{task=\"backfill\"} 1");
+              });
+      nodes.runCommand("migrate throttle 0");
 
       Awaitility.await()
           .atMost(TestCluster.TIMEOUT)
@@ -45,8 +74,10 @@ class PostgresMonitoringIT {
           .untilAsserted(
               () -> {
                 for (int index = 0; index < 100; index++) {
-                  owner.execute("UPDATE public.t SET id = 1");
+                  owner.execute("UPDATE public.t SET id = 1 WHERE id = 1");
                 }
+                assertThat(browser.driver().findElement(By.id("traffic")).getText())
+                    .containsPattern("rows written\\s*[1-9]");
                 assertThat(browser.driver().findElement(By.id("summary")).getText())
                     .containsPattern("(?i)Writes\\s+[1-9]\\S*\\s*rows per second")
                     .containsPattern("(?i)Reads\\s+[1-9]");
@@ -56,15 +87,31 @@ class PostgresMonitoringIT {
                             .output())
                     .containsPattern("Writes +[1-9][0-9,]* rows/s")
                     .containsPattern("Retained WAL .* its slot is lost after");
-                StringBuilder metrics = new StringBuilder();
-                for (NodeEntry node : cluster.getDirectory().getConfig().nodes()) {
-                  metrics.append(MonitoringIT.scrapeMetrics(node, token));
-                }
-                assertThat(metrics)
+                assertThat(browser.driver().findElement(By.id("shard-table")).getText())
+                    .containsPattern("0 \\S+ m?s – – – [1-9]\\S* [1-9]\\S* \\S+ \\S*B \\d");
+                assertThat(readShardLines(nodes))
+                    .containsPattern("0 +\\S+ ms +- +- +- +[1-9]\\S* rows/s .*B +\\d");
+                assertThat(scrapeMetrics(cluster))
+                    .contains("twoshape_shard_lag_seconds{shard=\"0\"}")
                     .containsPattern("twoshape_database_write_rate\\{shard=\"0\",site=\"a\"} [1-9]")
                     .contains("twoshape_wal_retained_bytes{", "twoshape_wal_remaining_bytes{");
               });
       assertThat(browser.takeErrors()).isEmpty();
     }
+  }
+
+  private static String readShardLines(PostgresCluster nodes) throws Exception {
+    return CommandRun.runProcess(nodes.buildCommand("migrate status --shards"))
+        .assertExitStatus(0)
+        .output();
+  }
+
+  private static String scrapeMetrics(TestCluster cluster) throws Exception {
+    String token = cluster.getDirectory().getCredentials().readMonitorToken();
+    StringBuilder metrics = new StringBuilder();
+    for (NodeEntry node : cluster.getDirectory().getConfig().nodes()) {
+      metrics.append(MonitoringIT.scrapeMetrics(node, token));
+    }
+    return metrics.toString();
   }
 }

@@ -51,6 +51,8 @@ final class AddressWriters implements AutoCloseable {
    */
   private record Write(int rowId, long revision, String fields, boolean oldShape) {}
 
+  private record Reply(long revision, boolean expanded) {}
+
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   private final AtomicInteger lastHouseNumber = new AtomicInteger(ROW_COUNT);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -94,7 +96,7 @@ final class AddressWriters implements AutoCloseable {
         writes.stream().collect(Collectors.groupingBy(Write::rowId));
     List<Write> rows =
         session.queryRows(
-            "SET search_path = shipments_v2, public; SELECT id, revision, concat_ws('|', street, unit, city, region, postal_code, country, address_unparsed) FROM shipments",
+            "SET search_path = public; SELECT id, revision, concat_ws('|', street, unit, city, region, postal_code, country, address_unparsed) FROM shipments",
             row -> new Write(row.getInt(1), row.getLong(2), row.getString(3), false));
     assertThat(rows).hasSize(ROW_COUNT);
     for (Write row : rows) {
@@ -130,7 +132,7 @@ final class AddressWriters implements AutoCloseable {
       try (SqlSession session =
           new SqlSession(urls.get(failureCount % urls.size()), "writer", TestCluster.TIMEOUT)) {
         boolean oldShape = seed % 2 == 0;
-        session.execute("SET search_path = " + (oldShape ? "public" : "shipments_v2, public"));
+        session.execute("SET search_path = public");
         while (!stopped) {
           int rowId = 1 + random.nextInt(random.nextInt(4) == 0 ? ROW_COUNT : HOT_ROW_COUNT);
           writeRow(
@@ -156,21 +158,30 @@ final class AddressWriters implements AutoCloseable {
             ? "address = format('%s, %s, %s %s', VARIADIC part)"
             : "street = part[1], city = part[2], region = part[3], postal_code = part[4], address_unparsed = NULL";
     try {
-      long revision =
-          session.queryLong(
-              "UPDATE shipments SET revision = revision + 1, "
-                  + assignment
-                  + " FROM string_to_array(?, '|') AS part WHERE id = ? RETURNING revision",
-              fields,
-              rowId);
+      Reply reply =
+          session
+              .queryRows(
+                  "UPDATE shipments SET revision = revision + 1, "
+                      + assignment
+                      + " FROM string_to_array(?, '|') AS part WHERE id = ? RETURNING revision, jsonb_exists(to_jsonb(shipments), 'street')",
+                  row -> new Reply(row.getLong(1), row.getBoolean(2)),
+                  fields,
+                  rowId)
+              .getFirst();
+      long revision = reply.revision();
       writes.add(new Write(rowId, revision, fields, oldShape));
+      // A write from before expand has null in the new columns until its row is converted.
+      if (!reply.expanded()) {
+        return;
+      }
       String readOtherShape =
           oldShape
-              ? "SELECT coalesce(address_unparsed, concat_ws('|', street, city, region, postal_code)) FROM shipments_v2.shipments"
+              ? "SELECT coalesce(address_unparsed, concat_ws('|', street, city, region, postal_code)) FROM public.shipments"
               : "SELECT address FROM public.shipments";
       assertThat(
               session.queryTexts(
                   readOtherShape + " WHERE id = ? AND revision <= ?", rowId, revision))
+          .as("the other shape of row %d at revision %d, oldShape=%s", rowId, revision, oldShape)
           .allSatisfy(
               text -> assertThat(text.replaceAll("\\W+", " ")).isEqualTo(fields.replace('|', ' ')));
     } catch (DatabaseException e) {

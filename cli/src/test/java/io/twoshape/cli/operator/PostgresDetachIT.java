@@ -34,7 +34,9 @@ final class PostgresDetachIT {
               .formatted(
                   serverA.createUrl(source, "twoshape"),
                   serverB.createUrl(serverB.createDatabase(), "twoshape")));
-      String plan = Files.readString(Installation.resolvePath("examples/postgres/cents.yaml"));
+      String plan =
+          Files.readString(Installation.resolvePath("examples/postgres/cents.yaml"))
+              .replace("access: table", "access: view");
       cluster.runCommand(
           "migrate start "
               + Files.writeString(root.resolve("plan.yaml"), "target_site: b\n" + plan));

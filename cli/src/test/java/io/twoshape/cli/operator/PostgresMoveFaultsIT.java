@@ -91,10 +91,10 @@ final class PostgresMoveFaultsIT {
                   root.resolve("plan.yaml"),
                   "{name: move, table: commits, from: v1, target_site: b}"));
       runCommand("migrate advance --to read-flip");
-      switchSites(writers, Fault.NONE, Component.SOURCE);
+      runCutover(writers, Fault.NONE, Component.SOURCE);
       for (Component component : Component.values()) {
-        switchSites(writers, Fault.PAUSE, component);
-        switchSites(writers, Fault.KILL, component);
+        runCutover(writers, Fault.PAUSE, component);
+        runCutover(writers, Fault.KILL, component);
       }
       writers.assertHistory(lastPrimary, 1 + 2 * Component.values().length);
       runCommand("migrate verify");
@@ -107,7 +107,7 @@ final class PostgresMoveFaultsIT {
     Site site = status.primarySite();
     ClusterConfig config = getCluster().getDirectory().getConfig();
     for (Site each : Site.values()) {
-      assertThat(config.loadProvider().readDatabaseEpochs(config, each))
+      assertThat(DriverProvider.loadProvider(config).readDatabaseEpochs(config, each))
           .singleElement()
           .returns(status.epoch(), DriverProvider.DatabaseEpoch::number)
           .returns(each == site, DriverProvider.DatabaseEpoch::serving)
@@ -123,7 +123,7 @@ final class PostgresMoveFaultsIT {
         .contains("a database of site " + site + " still runs");
   }
 
-  private void switchSites(RecordedSqlWriters writers, Fault fault, Component component)
+  private void runCutover(RecordedSqlWriters writers, Fault fault, Component component)
       throws Exception {
     getCluster().waitUntil(status -> status.active() && !status.sealed());
     Site source = getCluster().getStatus().primarySite();

@@ -84,23 +84,15 @@ final class PostgresOutagesIT {
 
   @Test
   void leaderThatCannotConnectHandsLeadershipToAVoterThatCan() throws Exception {
-    // Each voter reads its own password file at each connection, so one can lose access alone.
-    cluster.runCommand("cluster stop");
-    for (int nodeId = 1; nodeId <= 6; nodeId++) {
-      ProcessBuilder node = cluster.buildCommand("node run --id " + nodeId);
-      node.environment().remove("PGPASSWORD");
-      node.environment().put("PGPASSFILE", writePassword(nodeId, TestServer.PASSWORD).toString());
-      startProcess(node);
-    }
-    TestCluster nodes = cluster.attachNodes();
-    await().atMost(TestCluster.TIMEOUT).ignoreExceptions().until(() -> nodes.getStatus().active());
+    TestCluster nodes = restartWithPasswordFiles();
     int leaderId = nodes.getStatus().controlLeaderId();
 
     try (SqlSession blocker =
         new SqlSession(
             serverA.createUrl("shop", "twoshape"), "twoshape test", TestCluster.TIMEOUT)) {
-      // The seal waits for this lock, as for a router, after it has stopped the routers.
-      blocker.execute("LISTEN twoshape; SELECT pg_advisory_lock_shared(hashtext('twoshape'), 0)");
+      // The seal waits for this PgBouncer, after it has stopped the routers.
+      blocker.execute(
+          "LISTEN twoshape; INSERT INTO twoshape.poolers (name, duty, report_time) VALUES ('test', 'front', now() + '1 hour')");
       startProcess(cluster.buildCommand("migrate advance --to site-cutover"));
       blocker.awaitNotification(TestCluster.TIMEOUT);
       writePassword(leaderId, "wrong");
@@ -111,10 +103,67 @@ final class PostgresOutagesIT {
             "admin",
             "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'twoshape % term %'");
       }
+      blocker.execute("DELETE FROM twoshape.poolers");
     }
 
     awaitWrite(serverB);
     nodes.waitUntil(status -> status.controlLeaderId() != leaderId && status.active());
+  }
+
+  @Test
+  void verificationLeavesTheWorkersThatCannotConnect() throws Exception {
+    int leaderId = restartWithPasswordFiles().getStatus().controlLeaderId();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      if (nodeId != leaderId) {
+        writePassword(nodeId, "wrong");
+      }
+    }
+    runSql(
+        serverA,
+        "postgres",
+        "admin",
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'twoshape % job %'");
+
+    assertThat(runCommand("migrate verify", 0).output()).contains("verif");
+  }
+
+  @Test
+  void wrongPasswordFileDoesNotReachTheSubscription() throws Exception {
+    restartWithPasswordFiles();
+    runCommand("migrate verify", 0);
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
+      writePassword(nodeId, "wrong");
+    }
+
+    try (SqlSession admin = serverB.connect("shop", "admin")) {
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(Duration.ofSeconds(30))
+          .pollInterval(Duration.ofMillis(500))
+          .untilAsserted(
+              () -> {
+                // A change of the catalog makes the leader inspect the stream.
+                runSql(serverA, "shop", "owner", "ALTER TABLE public.events SET (fillfactor = 90)");
+                assertThat(admin.queryTexts("SELECT subconninfo FROM pg_subscription"))
+                    .singleElement()
+                    .asString()
+                    .doesNotContain("wrong");
+              });
+    }
+  }
+
+  /** Each node reads its own password file at each connection, so one can lose access alone. */
+  private TestCluster restartWithPasswordFiles() throws IOException {
+    cluster.runCommand("cluster stop");
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
+      ProcessBuilder node = cluster.buildCommand("node run --id " + nodeId);
+      node.environment().remove("PGPASSWORD");
+      node.environment().put("PGPASSFILE", writePassword(nodeId, TestServer.PASSWORD).toString());
+      startProcess(node);
+    }
+    TestCluster nodes = cluster.attachNodes();
+    await().atMost(TestCluster.TIMEOUT).ignoreExceptions().until(() -> nodes.getStatus().active());
+    return nodes;
   }
 
   private Path writePassword(int nodeId, String password) throws IOException {

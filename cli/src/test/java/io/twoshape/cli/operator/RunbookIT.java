@@ -2,26 +2,21 @@ package io.twoshape.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.cli.support.CommandRun;
+import io.twoshape.cli.support.InstalledArchive;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class RunbookIT {
-  private static final Pattern SHELL_BLOCK =
-      Pattern.compile("^```sh\n(.*?)^```", Pattern.DOTALL | Pattern.MULTILINE);
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path home;
 
   @Test
   void theRunbooksCommandsSucceedInTheUnpackedArchive() throws IOException {
-    assertThat(runShellBlocks("docs/runbook.md", "# Runbook"))
+    assertThat(runShellBlocks("docs/row-store/runbook.md", "# Runbook"))
         .containsSubsequence(
             "Cluster ready",
             "\"city\":\"Portland\"",
@@ -40,35 +35,8 @@ class RunbookIT {
             "phase contract, primary site b", "\"full_name\":\"Mary Lee\"", "Stopped");
   }
 
-  /**
-   * Runs the shell blocks that follow {@code heading} in {@code page}, and returns their output.
-   */
   private String runShellBlocks(String page, String heading) throws IOException {
-    CommandRun.runProcess(
-            new ProcessBuilder(
-                "tar",
-                "-xzf",
-                System.getProperty("twoshape.archive"),
-                "--strip-components=1",
-                "-C",
-                home.toString()))
-        .assertExitStatus(0);
-    String text = Files.readString(home.resolve(page));
-    String script =
-        SHELL_BLOCK
-            .matcher(text.substring(text.indexOf(heading)))
-            .results()
-            .map(block -> block.group(1))
-            .collect(Collectors.joining());
-    ProcessBuilder shell =
-        new ProcessBuilder("bash", "-euv", "-o", "pipefail", "-c", script).directory(home.toFile());
-    shell.environment().put("PATH", home.resolve("bin") + ":" + System.getenv("PATH"));
-    shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    shell.environment().put("no_proxy", "127.0.0.1");
-    try {
-      return CommandRun.runProcess(shell).assertExitStatus(0).output();
-    } finally {
-      CommandRun.runTwoshape(home.resolve(".twoshape"), "cluster stop");
-    }
+    return InstalledArchive.unpack(Path.of(System.getProperty("twoshape.archive")), home)
+        .runShellBlocks(page, heading, Map.of("JAVA_HOME", System.getProperty("java.home")));
   }
 }

@@ -19,9 +19,7 @@ class PlanCheckReporterTest {
   @Test
   void blockerIsPrintedWithItsRemedyAndFailsTheCheck() {
     StringWriter output = new StringWriter();
-    PlanCheckReporter reporter =
-        new PlanCheckReporter(
-            new PrintWriter(output), Plan.load(Path.of("../examples/split-address.yaml")));
+    List<Plan> plans = Plan.loadTables(Path.of("../examples/split-address.yaml"));
     PlanCheck check =
         new PlanCheck(
             SchemaFile.load(Path.of("../examples/shipments.yaml")).getFirst(),
@@ -35,7 +33,8 @@ class PlanCheckReporterTest {
             Map.of(),
             false,
             List.of());
-    assertThatThrownBy(() -> reporter.reportCheck(check))
+    assertThatThrownBy(
+            () -> PlanCheckReporter.reportChecks(new PrintWriter(output), plans, List.of(check)))
         .isInstanceOf(CommandException.class)
         .hasFieldOrPropertyWithValue("exitStatus", 1);
     assertThat(output.toString())
@@ -51,8 +50,10 @@ class PlanCheckReporterTest {
             "move.yaml",
             "{name: move, table: shipments, from: v1, to: v2, target_site: b, operations: []}");
     Table table = SchemaFile.load(Path.of("../examples/shipments.yaml")).getFirst();
-    new PlanCheckReporter(new PrintWriter(output), plan)
-        .reportCheck(new PlanCheck(plan.attach(table, 1), List.of(), Map.of(), false, List.of()));
+    PlanCheckReporter.reportChecks(
+        new PrintWriter(output),
+        List.of(plan),
+        List.of(new PlanCheck(plan.attach(table, 1), List.of(), Map.of(), false, List.of())));
     assertThat(output.toString()).contains("is valid").doesNotContain("no rows");
   }
 }

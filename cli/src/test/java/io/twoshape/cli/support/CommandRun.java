@@ -2,6 +2,7 @@ package io.twoshape.cli.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.twoshape.cli.Installation;
 import io.twoshape.cli.TwoshapeCommand;
 import java.io.IOException;
@@ -61,7 +62,9 @@ public record CommandRun(int exitStatus, String output, String errors) {
   }
 
   public CommandRun assertExitStatus(int expected) {
-    assertThat(exitStatus).as("%s%s", output, errors).isEqualTo(expected);
+    // A test report may show only a message's first lines, and the cause is printed last.
+    String lastError = Iterables.getLast(errors.lines().toList(), "");
+    assertThat(exitStatus).as("%s%n%s%s", lastError, output, errors).isEqualTo(expected);
     return this;
   }
 }

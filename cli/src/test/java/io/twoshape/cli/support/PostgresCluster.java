@@ -4,33 +4,54 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.TestServer;
 import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
- * Three control node processes at each site, which steer one shard on test servers. Its files are
+ * Three control node processes at each site, which control databases on test servers. Its files are
  * under {@code root}.
  */
 public record PostgresCluster(Path root) implements AutoCloseable {
   public void startNodes(DatabaseUrl source, DatabaseUrl target) throws IOException {
+    startNodes(List.of(source), List.of(target));
+  }
+
+  /** Each list has one database per shard. */
+  public void startNodes(List<DatabaseUrl> sources, List<DatabaseUrl> targets) throws IOException {
+    startNodes(sources, targets, NodeSettings.DEFAULT.switchIntervalMs());
+  }
+
+  public void startNodes(
+      List<DatabaseUrl> sources, List<DatabaseUrl> targets, long switchIntervalMillis)
+      throws IOException {
     String topology =
         """
         database: postgres
         first_port: %d
-        settings: {memory_mib: 512, jvm_options: "-Dtwoshape.rehearsal=false"}
+        settings: {memory_mib: 512, switch_interval_ms: %d, jvm_options: "-Dtwoshape.rehearsal=false"}
         sites:
-          a: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: ["postgresql://twoshape@%s"]}
-          b: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: ["postgresql://twoshape@%s"]}
+          a: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: [%s]}
+          b: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: [%s]}
         """
             .formatted(
                 new PortAllocator(root).allocateNode(1, NodeInfo.Role.CONTROL, Site.A).port(),
-                source,
-                target);
+                switchIntervalMillis,
+                formatUrls(sources),
+                formatUrls(targets));
     runCommand("cluster init " + Files.writeString(root.resolve("topology.yaml"), topology));
     runCommand("node start --host 127.0.0.1");
+  }
+
+  private static String formatUrls(List<DatabaseUrl> urls) {
+    return urls.stream()
+        .map("\"postgresql://twoshape@%s\""::formatted)
+        .collect(Collectors.joining(", "));
   }
 
   public TestCluster attachNodes() {

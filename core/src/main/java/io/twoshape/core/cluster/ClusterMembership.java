@@ -38,6 +38,11 @@ public record ClusterMembership(
         version + 1, shardCount, newNodes, drainingNodeIds, removedNodeIds, newPlacement);
   }
 
+  public ClusterMembership withVersion(long newVersion) {
+    return new ClusterMembership(
+        newVersion, shardCount, nodes, drainingNodeIds, removedNodeIds, placement);
+  }
+
   public ClusterMembership withDrains(List<Integer> newDrainingIds, List<Integer> newRemovedIds) {
     return new ClusterMembership(
         version, shardCount, nodes, newDrainingIds, newRemovedIds, placement);

@@ -26,6 +26,11 @@ public interface ClusterManager {
     return Optional.empty();
   }
 
+  /** Returns whether the primary site has reported, and has no later membership. */
+  default boolean isMembershipCurrent() {
+    return true;
+  }
+
   /** Returns the result of one round of repair, drain and balance, if it changes anything. */
   Optional<PlacementChange> planPlacement(Epoch epoch);
 

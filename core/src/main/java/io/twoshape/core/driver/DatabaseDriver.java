@@ -30,6 +30,9 @@ public interface DatabaseDriver {
   /** Returns empty if twoshape runs none of the database's processes. */
   Optional<ClusterManager> getClusterManager();
 
+  /** Is called once, before the first term, so that a driver can run work on other nodes. */
+  default void connectPeers(ControlPeers peers) {}
+
   /** Returns empty unless each control node has its own routes to the databases. */
   default Optional<DatabaseProbe> createProbe() {
     return Optional.empty();
@@ -39,10 +42,10 @@ public interface DatabaseDriver {
    * Checks a plan that would start or amend a migration at {@code epoch}. It runs off the loop,
    * also outside a term, and may block.
    *
-   * @return the plan's table as the catalog has it, or empty without a catalog
+   * @return the plan's tables as the catalog has them, or empty without a catalog
    * @throws RefusalException if the database cannot run the plan
    */
-  Optional<Table> inspectPlan(String fileName, String planText, Epoch epoch);
+  List<Table> inspectPlan(String fileName, String planText, Epoch epoch);
 
   ShardHealth getHealth(Site site, int shard);
 
@@ -57,8 +60,9 @@ public interface DatabaseDriver {
   /**
    * Returns why the database refuses a command's next step. It is called repeatedly while that
    * command waits and {@code from} is active, and may start the work that opens the step's gates.
+   * {@code force} is the command's --force.
    */
-  default Optional<String> pollFault(Transition transition, Epoch from) {
+  default Optional<String> pollFault(Transition transition, Epoch from, boolean force) {
     return Optional.empty();
   }
 

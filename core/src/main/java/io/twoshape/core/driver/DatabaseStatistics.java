@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retainedWalBytes the WAL that the server keeps for the stream to the other site
  * @param remainingWalBytes how much more WAL it can write before that stream is lost
+ * @param remainingWalSeconds how long that takes at the current rate, if the stream stops now
  */
 public record DatabaseStatistics(
     Site site,
@@ -16,8 +17,9 @@ public record DatabaseStatistics(
     @Nullable Long rowsReadPerSecond,
     @Nullable Long rowsWrittenPerSecond,
     @Nullable Long retainedWalBytes,
-    @Nullable Long remainingWalBytes) {
+    @Nullable Long remainingWalBytes,
+    @Nullable Long remainingWalSeconds) {
   public static DatabaseStatistics createUnknown(Site site, int shard) {
-    return new DatabaseStatistics(site, shard, null, null, null, null);
+    return new DatabaseStatistics(site, shard, null, null, null, null, null);
   }
 }

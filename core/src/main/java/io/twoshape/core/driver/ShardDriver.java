@@ -47,6 +47,26 @@ public interface ShardDriver {
     return false;
   }
 
+  /** Returns empty if only the control log can decide a seal. */
+  default Optional<DelegationDriver> getDelegation() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns why the current seal can never drain, so that its abort need not wait for a timeout.
+   */
+  default Optional<String> findSealRefusal() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns for how long after a decision the databases are busy with their clients' return. A new
+   * term would lengthen the write pause in that time.
+   */
+  default Duration getClientRecoveryTime() {
+    return Duration.ZERO;
+  }
+
   /** Sets the backfill, purge and verification that primary shards run. */
   void assignWork(WorkOrder order);
 

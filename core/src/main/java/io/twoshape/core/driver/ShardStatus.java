@@ -39,7 +39,11 @@ public record ShardStatus(
       STREAMING,
       STANDBY,
       /** Each site has changes that the other lacks, so the primary sends nothing. */
-      DIVERGED
+      DIVERGED,
+      /** The shard has stopped for a promotion that has not opened it yet. */
+      PREPARED,
+      /** The shard knows of a promotion that its epoch lacks. It keeps its rows and serves none. */
+      FENCED
     }
   }
 

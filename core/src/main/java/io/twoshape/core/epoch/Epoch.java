@@ -1,6 +1,7 @@
 package io.twoshape.core.epoch;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.schema.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param replicating whether the primary copies and streams to the other site
  * @param phaseAfterHandover the phase that {@link #handOver} enters; equal to {@code phase} unless
  *     sealed
+ * @param copyId the number of the epoch that last began replication; 0 if an earlier release began
+ *     it. A standby shard with another value holds the copy of an earlier move.
+ * @param promotions the promotions from which this epoch descends
  */
 public record Epoch(
     long number,
@@ -24,10 +28,35 @@ public record Epoch(
     boolean sealed,
     boolean replicating,
     Phase phaseAfterHandover,
-    List<Table> tables) {
+    List<Table> tables,
+    @Since(4) long copyId,
+    @Since(4) Promotions promotions) {
   /** The state of a shard that has not heard from the control log. The log's first epoch is 1. */
   public static final Epoch INITIAL =
       new Epoch(0, Phase.BASELINE, Site.A, 0, false, false, Phase.BASELINE, List.of());
+
+  /** Creates an epoch that follows no promotion. */
+  public Epoch(
+      long number,
+      Phase phase,
+      Site primarySite,
+      long primarySince,
+      boolean sealed,
+      boolean replicating,
+      Phase phaseAfterHandover,
+      List<Table> tables) {
+    this(
+        number,
+        phase,
+        primarySite,
+        primarySince,
+        sealed,
+        replicating,
+        phaseAfterHandover,
+        tables,
+        0,
+        Promotions.NONE);
+  }
 
   /**
    * Returns the decision that moves the primary. It is a function of the seal alone, so a shard
@@ -45,7 +74,35 @@ public record Epoch(
         false,
         replicating,
         phaseAfterHandover,
-        tables);
+        tables,
+        copyId,
+        promotions);
+  }
+
+  /**
+   * Returns the epoch that opens the site of the last of {@code newPromotions}, without a standby.
+   * It ends an undecided cutover in that site's favor.
+   */
+  public Epoch promoteSite(Promotions newPromotions) {
+    int id = newPromotions.getLastId();
+    if (id <= promotions.getLastId() || !newPromotions.containsAll(promotions)) {
+      throw new IllegalArgumentException(
+          "newPromotions " + newPromotions.ids() + " do not follow " + promotions.ids());
+    }
+    Site site = Promotions.getSite(id);
+    Phase newPhase = site == primarySite ? phase : phaseAfterHandover;
+    long newNumber = Promotions.computeNextNumber(id, number);
+    return new Epoch(
+        newNumber,
+        newPhase,
+        site,
+        newNumber,
+        false,
+        false,
+        newPhase,
+        tables,
+        copyId,
+        newPromotions);
   }
 
   public Epoch withTables(List<Table> newTables) {
@@ -57,7 +114,9 @@ public record Epoch(
         sealed,
         replicating,
         phaseAfterHandover,
-        newTables);
+        newTables,
+        copyId,
+        promotions);
   }
 
   public @Nullable Table findTable(String name) {

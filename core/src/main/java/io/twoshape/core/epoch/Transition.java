@@ -12,11 +12,22 @@ public sealed interface Transition {
   /** Adds tables, under new ids. */
   record CreateTables(List<Table> tables) implements Transition {}
 
-  /** Starts a migration; {@code table} has it attached. */
-  record Expand(Table table, boolean movesSite) implements Transition {}
+  /** Starts a migration; each of {@code tables} has it attached. */
+  record Expand(List<Table> tables, boolean movesSite) implements Transition {
+    public Expand(Table table, boolean movesSite) {
+      this(List.of(table), movesSite);
+    }
+  }
 
-  /** Replaces the running plan, in the same phase; {@code table} has the new attempt attached. */
-  record Amend(Table table) implements Transition {}
+  /**
+   * Replaces the running plan, in the same phase; each of {@code tables} has the new attempt
+   * attached.
+   */
+  record Amend(List<Table> tables) implements Transition {
+    public Amend(Table table) {
+      this(List.of(table));
+    }
+  }
 
   /**
    * Enters the next phase, or seals if that changes the primary site.
@@ -43,7 +54,7 @@ public sealed interface Transition {
   record Abort() implements Transition {}
 
   /**
-   * Starts the purge of a target shape that a rollback has retained.
+   * Starts the purge of the target shapes that a rollback has retained in the tables of one plan.
    *
    * @param table null for the table whose migration started last
    */
@@ -59,7 +70,7 @@ public sealed interface Transition {
   record EnableOldShape() implements Transition {}
 
   /**
-   * Removes what a contract has left in the database.
+   * Removes what a contract has left in the tables of one plan.
    *
    * @param table null for the table that was contracted last, of those that need a cleanup
    */

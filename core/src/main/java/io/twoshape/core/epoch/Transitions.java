@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ public final class Transitions {
     if (transition instanceof Transition.Amend amend) {
       requireMigrating(current);
       requireOldShapeEnabled(current);
-      return replaceTables(current, attachAttempt(current, amend.table()));
+      return replaceTables(current, attachAttempt(current, amend.tables()));
     }
     if (transition instanceof Transition.Advance advance) {
       return advancePhase(current, advance);
@@ -86,8 +87,12 @@ public final class Transitions {
     }
     if (transition instanceof Transition.Cleanup cleanup) {
       requireIdle(current);
-      Table cleaned = selectCleanupTable(current, cleanup.table()).withCleanedUp(true);
-      return replaceTables(current, substituteTable(current, cleaned));
+      return replaceTables(
+          current,
+          changeTables(
+              current,
+              selectCleanupTables(current, cleanup.table()),
+              table -> table.withCleanedUp(true)));
     }
     if (transition instanceof Transition.Detach) {
       requireState(current, current.replicating(), "no standby site is attached");
@@ -135,11 +140,18 @@ public final class Transitions {
     return epoch.tables().stream().anyMatch(Table::isOldShapeDisabled);
   }
 
-  /** Returns the one table that is being migrated or purged. */
-  public static Optional<Table> findChangingTable(Epoch epoch) {
+  /**
+   * Returns the tables that are being migrated or purged, by id. They share an attempt and a stage.
+   */
+  public static List<Table> listChangingTables(Epoch epoch) {
     return epoch.tables().stream()
         .filter(table -> table.migration() != null && !table.isRolledBack())
-        .findFirst();
+        .toList();
+  }
+
+  /** Returns the first of {@link #listChangingTables}, which is the only one on the row store. */
+  public static Optional<Table> findChangingTable(Epoch epoch) {
+    return listChangingTables(epoch).stream().findFirst();
   }
 
   private static Epoch createTables(Epoch current, List<Table> added) {
@@ -167,7 +179,7 @@ public final class Transitions {
         current,
         EXPAND,
         current.replicating() || expand.movesSite(),
-        attachAttempt(current, expand.table()));
+        attachAttempt(current, expand.tables()));
   }
 
   private static Epoch advancePhase(Epoch current, Transition.Advance advance) {
@@ -177,9 +189,11 @@ public final class Transitions {
         || !findChangingTable(current).orElseThrow().hasTwoReadableShapes()) {
       return next;
     }
-    Table contracted = findChangingTable(next).orElseThrow();
     return next.withTables(
-        substituteTable(next, contracted.withAcceptedLoss(advance.acceptsLoss())));
+        changeTables(
+            next,
+            listChangingTables(next),
+            table -> table.withAcceptedLoss(advance.acceptsLoss())));
   }
 
   private static Epoch enterPhase(
@@ -195,18 +209,32 @@ public final class Transitions {
           true,
           replicating,
           phase,
-          current.tables());
+          current.tables(),
+          current.copyId(),
+          current.promotions());
     }
-    Table table = findChangingTable(current).orElseThrow().withStage(getRule(phase).stage());
-    return createSuccessor(current, phase, replicating, substituteTable(current, table));
+    return createSuccessor(
+        current, phase, replicating, changeStage(current, getRule(phase).stage()));
   }
 
-  /** Returns the table that a discard of {@code tableName} applies to. */
+  /** Returns the tables that a discard of {@code tableName} applies to: those of its attempt. */
+  public static List<Table> selectRetainedTables(Epoch current, @Nullable String tableName) {
+    long attempt = getAttempt(selectRetainedTable(current, tableName));
+    return current.tables().stream()
+        .filter(table -> table.hasTwoReadableShapes() && getAttempt(table) == attempt)
+        .toList();
+  }
+
+  private static long getAttempt(Table table) {
+    return Objects.requireNonNull(table.migration()).attempt();
+  }
+
+  /** Returns the table that a discard of {@code tableName} names. */
   public static Table selectRetainedTable(Epoch current, @Nullable String tableName) {
     return current.tables().stream()
         .filter(Table::hasTwoReadableShapes)
         .filter(table -> tableName == null || table.name().equals(tableName))
-        .max(Comparator.comparingLong(table -> Objects.requireNonNull(table.migration()).attempt()))
+        .max(Comparator.comparingLong(Transitions::getAttempt))
         .orElseThrow(
             () ->
                 new IllegalTransitionException(
@@ -217,9 +245,12 @@ public final class Transitions {
 
   private static Epoch discardRetainedShape(Epoch current, @Nullable String tableName) {
     requireIdle(current);
-    Table discarded =
-        selectRetainedTable(current, tableName).withStage(Stage.DISCARDED, current.number() + 1);
-    return replaceTables(current, substituteTable(current, discarded));
+    return replaceTables(
+        current,
+        changeTables(
+            current,
+            selectRetainedTables(current, tableName),
+            table -> table.withStage(Stage.DISCARDED, current.number() + 1)));
   }
 
   private static Epoch disableOldShape(Epoch current) {
@@ -231,18 +262,27 @@ public final class Transitions {
         current.phase() == SITE_CUTOVER,
         "the old shape can be disabled only in phase site-cutover; advance to it first");
     requireState(current, !table.isOldShapeDisabled(), "the old shape is already disabled");
-    return replaceTables(current, substituteTable(current, table.withStage(Stage.SOURCE_DISABLED)));
+    return replaceTables(current, changeStage(current, Stage.SOURCE_DISABLED));
   }
 
   private static Epoch enableOldShape(Epoch current) {
     requireState(current, current.phase() != CONTRACT, "contract has retired the old shape");
     requireState(current, isOldShapeDisabled(current), "the old shape is not disabled");
-    Table table = findChangingTable(current).orElseThrow();
-    return replaceTables(current, substituteTable(current, table.withStage(Stage.FLIPPED)));
+    return replaceTables(current, changeStage(current, Stage.FLIPPED));
   }
 
-  /** Returns the table that a cleanup of {@code tableName} applies to. */
-  public static Table selectCleanupTable(Epoch current, @Nullable String tableName) {
+  /** Returns the tables that a cleanup of {@code tableName} applies to: those of its contract. */
+  public static List<Table> selectCleanupTables(Epoch current, @Nullable String tableName) {
+    Table named = selectCleanupTable(current, tableName);
+    // A release before 0.3.0 recorded no attempt.
+    return named.shapeAttempt() == 0
+        ? List.of(named)
+        : current.tables().stream()
+            .filter(table -> table.needsCleanup() && table.shapeAttempt() == named.shapeAttempt())
+            .toList();
+  }
+
+  private static Table selectCleanupTable(Epoch current, @Nullable String tableName) {
     return current.tables().stream()
         .filter(Table::needsCleanup)
         .filter(table -> tableName == null || table.name().equals(tableName))
@@ -264,21 +304,31 @@ public final class Transitions {
         : "table " + tableName + " keeps a rolled-back shape; run 'migrate discard' first";
   }
 
-  /** A plan or a catalog describes {@code attempt}, and neither knows of earlier contracts. */
-  private static List<Table> attachAttempt(Epoch current, Table attempt) {
-    Table known = current.findTable(attempt.name());
-    return substituteTable(
+  /** A plan or a catalog describes {@code attached}, and neither knows of earlier contracts. */
+  private static List<Table> attachAttempt(Epoch current, List<Table> attached) {
+    return changeTables(
         current,
-        known == null
-            ? attempt
-            : attempt.withCleanedUp(known.cleanedUp()).withAcceptedLoss(known.acceptedLoss()));
+        attached,
+        table -> {
+          Table known = current.findTable(table.name());
+          return known == null
+              ? table
+              : table.withCleanedUp(known.cleanedUp()).withAcceptedLoss(known.acceptedLoss());
+        });
   }
 
-  private static List<Table> substituteTable(Epoch current, Table changed) {
+  private static List<Table> changeStage(Epoch current, Stage stage) {
+    return changeTables(current, listChangingTables(current), table -> table.withStage(stage));
+  }
+
+  /** Returns every table of {@code current}, with {@code change} applied to {@code selected}. */
+  private static List<Table> changeTables(
+      Epoch current, List<Table> selected, UnaryOperator<Table> change) {
+    List<Integer> selectedIds = selected.stream().map(Table::id).toList();
     // A driver that reads tables from a catalog adds each with its first migration.
     return Stream.concat(
-            current.tables().stream().filter(table -> table.id() != changed.id()),
-            Stream.of(changed))
+            current.tables().stream().filter(table -> !selectedIds.contains(table.id())),
+            selected.stream().map(change))
         .sorted(Comparator.comparingInt(Table::id))
         .toList();
   }
@@ -297,7 +347,9 @@ public final class Transitions {
         false,
         replicating,
         phase,
-        tables);
+        tables,
+        replicating && !current.replicating() ? current.number() + 1 : current.copyId(),
+        current.promotions());
   }
 
   private static PhaseRule getRule(Phase phase) {

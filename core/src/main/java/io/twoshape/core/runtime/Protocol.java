@@ -7,7 +7,7 @@ import io.twoshape.core.codec.Codec;
  *
  * @param id the byte that identifies it in a frame: 1 client, 2 Raft, 3 file transfer, 4 control, 5
  *     replication, 6 maintenance, 7 operator, 8 relay, 9 bootstrap, 10 routing between nodes, 14
- *     log fetch, 17 rewrite patches, 22 database probes
+ *     log fetch, 17 rewrite patches, 22 database probes, 23 workers, 24 deciders
  * @param requiredRole the least role that may send it
  */
 public record Protocol<M>(

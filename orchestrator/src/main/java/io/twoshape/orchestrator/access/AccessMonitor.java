@@ -40,15 +40,27 @@ public final class AccessMonitor {
     @Nullable ShardStatus getStatus(Site site, int shard);
   }
 
+  private record Progress(long epoch, int unresponsiveCount) {
+    boolean follows(Progress earlier) {
+      return epoch > earlier.epoch || unresponsiveCount < earlier.unresponsiveCount;
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(AccessMonitor.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
 
-  /** Longer than a fault-free step of a cutover. */
-  private static final Duration FIRST_ROUND_DELAY = Duration.ofMillis(500);
+  /** The time without progress. It is longer than in a fault-free step of a cutover. */
+  private static final Duration FIRST_ROUND_DELAY = Duration.ofMillis(300);
 
-  /** Doubles with each round, for a slow link and for a database that stays down. */
-  private static final Duration PROBE_TIMEOUT_MIN = Duration.ofSeconds(1);
+  /** Each probe is a login, and many at once would slow databases that are merely busy. */
+  private static final int FIRST_ROUND_DATABASE_COUNT = 2;
+
+  /**
+   * A write pause lasts about the first delay, two of these and a change of leader. It doubles with
+   * each round, for a slow link and for a database that stays down.
+   */
+  private static final Duration PROBE_TIMEOUT_MIN = Duration.ofMillis(400);
 
   private static final Duration PROBE_TIMEOUT_MAX = Duration.ofSeconds(4);
 
@@ -67,6 +79,7 @@ public final class AccessMonitor {
   private long nextRoundNanos;
   private Duration roundTimeout = Duration.ZERO;
   private long roundId;
+  private Progress lastProgress = new Progress(0, 0);
   private List<Database> unreachable = List.of();
 
   private AccessMonitor(
@@ -120,11 +133,16 @@ public final class AccessMonitor {
         control.getLeaderId() == nodeId
             ? streamUsedDatabases().filter(this::isUnresponsive).toList()
             : List.of();
-    if (unresponsive.isEmpty()) {
+    Progress progress = new Progress(control.getEpoch().number(), unresponsive.size());
+    if (unresponsive.isEmpty() || (roundTimeout.isZero() && progress.follows(lastProgress))) {
       resetRounds();
     } else if (isDue(nextRoundNanos)) {
-      startRound(unresponsive);
+      startRound(
+          roundTimeout.isZero()
+              ? unresponsive.stream().limit(FIRST_ROUND_DATABASE_COUNT).toList()
+              : unresponsive);
     }
+    lastProgress = progress;
   }
 
   private boolean isUnresponsive(Database database) {
@@ -132,7 +150,14 @@ public final class AccessMonitor {
     ShardStatus status = statuses.getStatus(database.site(), database.shard());
     // The last status remains for seconds, which is too long inside a write pause.
     return status == null
-        || (database.site() == epoch.primarySite() && status.epoch() < epoch.number());
+        || (status.epoch() < epoch.number()
+            && (database.site() == epoch.primarySite() || isSourceSealed(database.shard())));
+  }
+
+  private boolean isSourceSealed(int shard) {
+    Epoch epoch = control.getEpoch();
+    ShardStatus source = statuses.getStatus(epoch.primarySite(), shard);
+    return epoch.sealed() && source != null && source.epoch() == epoch.number();
   }
 
   private void resetRounds() {

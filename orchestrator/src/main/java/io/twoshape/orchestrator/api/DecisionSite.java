@@ -2,7 +2,7 @@ package io.twoshape.orchestrator.api;
 
 import java.util.Locale;
 
-/** Where the control voters are while a cutover is decided. */
+/** Where a cutover is decided. */
 public enum DecisionSite {
   /**
    * The site that the cutover leaves. It can abort without the link, and writes pause for a link

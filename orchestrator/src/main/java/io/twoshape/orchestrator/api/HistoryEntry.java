@@ -15,8 +15,8 @@ public record HistoryEntry(
     String operator,
     String action,
     EpochSummary epoch,
-    @Since(2) @Nullable CutoverTimeline cutover) {
-  public HistoryEntry withCutover(CutoverTimeline timeline) {
+    @Since(2) @Nullable CutoverTrace cutover) {
+  public HistoryEntry withCutover(CutoverTrace timeline) {
     return new HistoryEntry(timeMillis, operator, action, epoch, timeline);
   }
 }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     node's log covers, or {@link #UNKNOWN} without writes
  * @param appServers who used which shape of a migrating table, and how long ago
  * @param databases what PostgreSQL's servers have counted; {@code traffic} is then empty
+ * @param shardProgress the lag and the running task of each shard that has reported
  * @param problems what needs an operator, such as a stopped shard or an untranslatable row
  */
 public record Status(
@@ -53,9 +54,15 @@ public record Status(
     List<ShapeUsage> appServers,
     TrafficTotals traffic,
     List<DatabaseStatistics> databases,
+    List<ShardProgress> shardProgress,
     List<String> problems) {
   /** Stands for a lag, count or ETA that is not known. */
   public static final long UNKNOWN = -1;
+
+  public Status {
+    // A leader of release 0.3.0 does not send it.
+    shardProgress = Objects.requireNonNullElse(shardProgress, List.of());
+  }
 
   /** Returns the sum over the primary site's databases, or empty unless each has that value. */
   public Optional<Long> sumPrimaryDatabases(Function<DatabaseStatistics, @Nullable Long> getValue) {
@@ -70,7 +77,21 @@ public record Status(
   }
 
   /**
-   * A migration. The shape names are equal for a site-only plan.
+   * One table of a migration.
+   *
+   * @param contractDeletes the source columns that contract deletes
+   * @param contractReplaces those of {@code contractDeletes} whose name a target column takes
+   */
+  public record MigratedTable(
+      String table,
+      String sourceShape,
+      String targetShape,
+      List<String> contractDeletes,
+      List<String> contractReplaces) {}
+
+  /**
+   * A migration. The shape names are equal for a site-only plan. {@code table}, the shapes and
+   * {@code contractDeletes} repeat the first of {@code tables}.
    *
    * @param targetSite null for a schema-only plan
    * @param contractDeletes the source columns that contract deletes
@@ -89,10 +110,15 @@ public record Status(
       Map<String, Integer> translatorVersions,
       boolean finished,
       boolean oldShapeDisabled,
-      boolean cleanupDue) {
+      boolean cleanupDue,
+      List<MigratedTable> tables) {
     public boolean coversUsage(ShapeUsage usage) {
-      return usage.table().equals(table)
-          && (usage.shape().equals(sourceShape) || usage.shape().equals(targetShape));
+      return tables.stream()
+          .anyMatch(
+              each ->
+                  usage.table().equals(each.table())
+                      && (usage.shape().equals(each.sourceShape())
+                          || usage.shape().equals(each.targetShape())));
     }
 
     public boolean changesShape() {
@@ -152,6 +178,21 @@ public record Status(
           : Math.min(0.99, (double) completedCount / Math.max(1, totalCount));
     }
   }
+
+  /**
+   * One shard of the primary site.
+   *
+   * @param lagMillis {@link #UNKNOWN} also without a standby
+   * @param task null if none is running
+   */
+  public record ShardProgress(int shard, long lagMillis, @Nullable Task task) {}
+
+  /**
+   * One shard's share of a task.
+   *
+   * @param name "copy", "backfill", "verification" or "purge"
+   */
+  public record Task(String name, Progress progress) {}
 
   /** Cutovers over the life of the cluster. */
   public record Cutovers(long completedCount, long abortedCount, long heldByLagCount) {

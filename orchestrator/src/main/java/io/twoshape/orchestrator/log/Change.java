@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator.log;
 
+import com.google.common.collect.Lists;
 import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Since;
@@ -9,9 +10,10 @@ import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.CommandResult;
-import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.CutoverTrace;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,9 @@ public sealed interface Change
         Change.MembershipChange,
         Change.CatalogTable,
         Change.RequestDigest,
-        ReleasedTopology,
+        Change.Decider,
+        Change.Delegation,
+        LegacyTopology,
         WorkState {
   /**
    * The current epoch.
@@ -47,13 +51,29 @@ public sealed interface Change
   /**
    * What the current or last migration covers.
    *
-   * @param table the table as its last attempt began
+   * @param table the first table, as its last attempt began
    * @param targetSite null unless the migration changes the primary site
    * @param replicatedBefore whether the sites replicated before expand
    */
   @Tag(3)
-  record Scope(Table table, @Nullable Site targetSite, boolean replicatedBefore)
-      implements Change {}
+  record Scope(
+      Table table,
+      @Nullable Site targetSite,
+      boolean replicatedBefore,
+      @Since(4) List<Table> otherTables)
+      implements Change {
+    public Scope(List<Table> tables, @Nullable Site targetSite, boolean replicatedBefore) {
+      this(
+          tables.getFirst(),
+          targetSite,
+          replicatedBefore,
+          List.copyOf(tables.subList(1, tables.size())));
+    }
+
+    public List<Table> listTables() {
+      return Lists.asList(table, otherTables.toArray(Table[]::new));
+    }
+  }
 
   /**
    * The operator's limits on background work.
@@ -99,17 +119,45 @@ public sealed interface Change
 
   /** The complete timeline, for the history entry of the decision {@code epochNumber}. */
   @Tag(11)
-  record Timeline(long epochNumber, CutoverTimeline timeline) implements Change {}
+  record Timeline(long epochNumber, CutoverTrace timeline) implements Change {}
 
   /** The cluster's nodes, and the driver's placement. */
   @Tag(12)
   record MembershipChange(ClusterMembership membership) implements Change {}
 
   /**
-   * The goal's table as the database's catalog had it, so that every leader plans the same step.
+   * The goal's tables as the database's catalog had them, so that every leader plans the same step.
    */
   @Tag(13)
-  record CatalogTable(Table table) implements Change {}
+  record CatalogTable(Table table, @Since(4) List<Table> otherTables) implements Change {
+    public CatalogTable(List<Table> tables) {
+      this(tables.getFirst(), List.copyOf(tables.subList(1, tables.size())));
+    }
+
+    public List<Table> listTables() {
+      return Lists.asList(table, otherTables.toArray(Table[]::new));
+    }
+  }
+
+  /**
+   * The Raft group at a cutover's target to which the seal {@code sealNumber} may be delegated.
+   *
+   * @param founderNonces identify the processes that ran before this entry was proposed
+   */
+  @Tag(20)
+  record Decider(
+      long incarnation, long sealNumber, List<Integer> voterIds, List<Long> founderNonces)
+      implements Change {}
+
+  /**
+   * Leaves the seal of the same entry to the {@link Decider} of {@code incarnation}, which orders
+   * and decides it. Any later epoch ends the delegation.
+   *
+   * @param previous the epoch before the seal, which the control nodes go on publishing
+   * @param leaderIds the nodes that led a shard
+   */
+  @Tag(21)
+  record Delegation(long incarnation, Epoch previous, List<Integer> leaderIds) implements Change {}
 
   /** Identifies the command of a request. It precedes the request's {@link DeduplicationEntry}. */
   @Tag(14)

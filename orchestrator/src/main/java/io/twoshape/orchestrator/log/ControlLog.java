@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The state machine of the control group. The state is small, so a checkpoint is one file. */
+/**
+ * The state machine of the control group, and of a decider. The state is small, so a checkpoint is
+ * one file.
+ */
 public final class ControlLog implements StateMachine {
   private static final int FORMAT_VERSION = 4;
   private static final int CHUNK_BYTES_MAX = 256 << 10;
@@ -53,6 +56,7 @@ public final class ControlLog implements StateMachine {
     void onLeadershipLost();
   }
 
+  private final String fileName;
   private final EventLoop loop;
   private final VersionedFile<Checkpoint> checkpointFile;
   private final Listener listener;
@@ -61,12 +65,21 @@ public final class ControlLog implements StateMachine {
 
   public ControlLog(
       ClusterMembership initialMembership, EventLoop loop, Disk disk, Listener listener) {
+    this(CHECKPOINT_FILE, initialMembership, loop, disk, listener);
+  }
+
+  public ControlLog(
+      String fileName,
+      ClusterMembership initialMembership,
+      EventLoop loop,
+      Disk disk,
+      Listener listener) {
+    this.fileName = fileName;
     this.loop = loop;
-    checkpointFile =
-        new VersionedFile<>(disk, CHECKPOINT_FILE, 1, FORMAT_VERSION, CHECKPOINT_CODEC);
+    checkpointFile = new VersionedFile<>(disk, fileName, 1, FORMAT_VERSION, CHECKPOINT_CODEC);
     this.listener = listener;
     state = new ControlState(initialMembership);
-    if (disk.exists(CHECKPOINT_FILE)) {
+    if (disk.exists(fileName)) {
       // A process crash may have left the file's rename unsynced, and the log is truncated up to
       // it.
       disk.syncDirectory();
@@ -100,8 +113,8 @@ public final class ControlLog implements StateMachine {
     loop.offload(
         EventLoop.Pool.STORAGE,
         () -> {
-          if (disk.exists(CHECKPOINT_FILE)) {
-            disk.delete(CHECKPOINT_FILE);
+          if (disk.exists(fileName)) {
+            disk.delete(fileName);
             disk.syncDirectory();
           }
           return onDeleted;
@@ -225,7 +238,7 @@ public final class ControlLog implements StateMachine {
   private void loadCheckpoint() {
     Checkpoint checkpoint = checkpointFile.read();
     if (checkpoint == null) {
-      LOG.warn("{} is corrupt, and will be restored from the other control nodes", CHECKPOINT_FILE);
+      LOG.warn("{} is corrupt, and will be restored from the other control nodes", fileName);
       return;
     }
     restoreState(checkpoint.state());

@@ -1,7 +1,6 @@
 package io.twoshape.orchestrator.log;
 
 import io.twoshape.core.cluster.ClusterMembership;
-import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Epoch;
@@ -11,6 +10,8 @@ import io.twoshape.orchestrator.api.Status;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed control state. Only {@link ControlLog} changes it. */
@@ -27,8 +28,10 @@ public final class ControlState {
   private WorkState work = new WorkState(0, 0, 0, 0, null, null, 0, false);
   private ClusterMembership membership;
   private @Nullable Goal goal;
-  private @Nullable Table catalogTable;
+  private List<Table> catalogTables = List.of();
   private Change.@Nullable Scope scope;
+  private Change.@Nullable Decider decider;
+  private Change.@Nullable Delegation delegation;
 
   ControlState(ClusterMembership membership) {
     this.membership = membership;
@@ -58,17 +61,36 @@ public final class ControlState {
     return switches;
   }
 
-  public @Nullable Table getCatalogTable() {
-    return catalogTable;
+  public List<Table> getCatalogTables() {
+    return catalogTables;
   }
 
   public @Nullable Goal getGoal() {
     return goal;
   }
 
-  /** Returns where the control voters belong. Only a goal can keep them from the primary site. */
-  public Site getVoterSite() {
-    return goal == null || goal.voterSite() == null ? getEpoch().primarySite() : goal.voterSite();
+  public Change.@Nullable Decider findDecider() {
+    return decider;
+  }
+
+  /** Returns null unless the epoch is a delegated seal. */
+  public Change.@Nullable Delegation findDelegation() {
+    return delegation != null && getEpoch().number() == delegation.previous().number() + 1
+        ? delegation
+        : null;
+  }
+
+  /** Returns the last delegation, also after its decision. */
+  public Change.@Nullable Delegation findLastDelegation() {
+    return delegation;
+  }
+
+  /**
+   * Returns the epoch that the shards get from this log. A delegated seal comes from its decider.
+   */
+  public Epoch getPublishedEpoch() {
+    Change.Delegation pending = findDelegation();
+    return pending == null ? getEpoch() : pending.previous();
   }
 
   public Change.@Nullable Scope getScope() {
@@ -113,12 +135,14 @@ public final class ControlState {
     switch (change) {
       case Change.EpochChange value -> epoch = value;
       case Change.GoalChange value -> goal = value.goal();
-      case Change.CatalogTable value -> catalogTable = value.table();
+      case Change.CatalogTable value -> catalogTables = value.listTables();
       case Change.Scope value -> scope = value;
+      case Change.Decider value -> decider = value;
+      case Change.Delegation value -> delegation = value;
       case Change.Pacing value -> pacing = value;
       case Change.CutoverCounts value -> switches = value.switches();
       case Change.MembershipChange value -> membership = value.membership();
-      case ReleasedTopology value -> membership = value.toMembership();
+      case LegacyTopology value -> membership = value.toMembership();
       case WorkState value -> work = value;
       case Change.RequestDigest value -> requests.addDigest(value);
       case Change.DeduplicationEntry value -> requests.addEntry(value);
@@ -154,12 +178,13 @@ public final class ControlState {
                 new Change.MembershipChange(membership),
                 new Change.GoalChange(goal),
                 new Change.CutoverCounts(switches)));
-    if (catalogTable != null) {
-      changes.add(new Change.CatalogTable(catalogTable));
+    if (!catalogTables.isEmpty()) {
+      changes.add(new Change.CatalogTable(catalogTables));
     }
     if (scope != null) {
       changes.add(scope);
     }
+    Stream.of(decider, delegation).filter(Objects::nonNull).forEach(changes::add);
     changes.addAll(requests.exportChanges());
     changes.addAll(usages.values());
     history.forEach(entry -> changes.add(new Change.Event(entry)));

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param heldByLag whether replication lag has held its cutover back
  * @param paused whether {@code migrate pause} has stopped it
  * @param deadlineMillis the wall-clock time from which it takes no step; or {@link #NO_DEADLINE}
- * @param voterSite the cutover's target while the control voters belong there; otherwise null
- * @param voterMoveStartMillis the wall-clock time at which that move began; 0 if there was none
+ * @param voterSite the site to which a release before 0.4.0 moved the control voters for the
+ *     cutover; otherwise null
+ * @param voterMoveStartMillis unused; those releases stored the start of that move
  */
 public record Goal(
     String requestId,
@@ -85,24 +86,6 @@ public record Goal(
         deadlineMillis,
         voterSite,
         voterMoveStartMillis);
-  }
-
-  public Goal withVoterMove(@Nullable Site site, long startMillis) {
-    return new Goal(
-        requestId,
-        operator,
-        command,
-        stepTaken,
-        heldByLag,
-        abortCount,
-        paused,
-        deadlineMillis,
-        site,
-        startMillis);
-  }
-
-  public Goal endVoterMove() {
-    return withVoterMove(null, voterMoveStartMillis);
   }
 
   public boolean isExpired(long nowMillis) {

@@ -94,9 +94,13 @@ public record WorkState(
 
   /** Skips the ids that lost log entries may have used. */
   public WorkState skipIds() {
+    return skipIdsThrough(lastId + (1 << 20));
+  }
+
+  public WorkState skipIdsThrough(long id) {
     return new WorkState(
         tableId,
-        lastId + (1 << 20),
+        Math.max(lastId, id),
         rewriteId,
         verificationId,
         backfill,

@@ -11,10 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/**
- * Keeps the control group's voters at {@link ControlState#getVoterSite}, and its other nodes as
- * learners.
- */
+/** Keeps the control group's voters at the primary site, and its other nodes as learners. */
 public final class ControlVoters {
   private final ControlState state;
   private final RaftGroup group;
@@ -41,6 +38,14 @@ public final class ControlVoters {
   /** Returns whether the control log depends on no node of the other site. */
   public boolean areVotersAtSite() {
     return !group.isSwappingVoters() && listRemoteVoters(group.getStatus()).isEmpty();
+  }
+
+  /** Returns whether no voter has followed the primary, and no membership change is running. */
+  public boolean areVotersAtStandby() {
+    GroupStatus status = group.getStatus();
+    return !isMoving()
+        && !group.isSwappingVoters()
+        && listRemoteVoters(status).equals(status.membership().voters());
   }
 
   /** Returns whether every voter is at that site, and no membership change is running or due. */
@@ -128,7 +133,7 @@ public final class ControlVoters {
                 state
                     .getMembership()
                     .findNode(id)
-                    .filter(node -> node.site() == state.getVoterSite())
+                    .filter(node -> node.site() == state.getEpoch().primarySite())
                     .isEmpty())
         .toList();
   }
@@ -144,6 +149,8 @@ public final class ControlVoters {
   }
 
   private List<Integer> listCandidates() {
-    return state.getMembership().getServingNodeIds(NodeInfo.Role.CONTROL, state.getVoterSite());
+    return state
+        .getMembership()
+        .getServingNodeIds(NodeInfo.Role.CONTROL, state.getEpoch().primarySite());
   }
 }

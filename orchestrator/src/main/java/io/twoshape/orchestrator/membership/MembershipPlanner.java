@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.epoch.Promotions;
 import io.twoshape.core.runtime.NodeDirectory;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.raft.Membership;
@@ -39,6 +40,13 @@ public final class MembershipPlanner {
     }
 
     ClusterMembership current = state.getMembership();
+    long versionMin = Promotions.computeFirstNumber(state.getEpoch().promotions().getLastId());
+    if (current.version() < versionMin
+        && driver.getClusterManager().map(ClusterManager::isMembershipCurrent).orElse(true)) {
+      // The lost site's control nodes may return, and publish maps of their own.
+      return Optional.of(
+          new Update(current.withVersion(versionMin), "supersede the lost site's membership"));
+    }
     List<Integer> departedIds =
         current.drainingNodeIds().stream()
             .filter(id -> current.removedNodeIds().contains(id) && countRemainingReplicas(id) == 0)

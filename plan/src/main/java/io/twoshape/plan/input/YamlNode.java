@@ -3,6 +3,7 @@ package io.twoshape.plan.input;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -102,6 +103,23 @@ public final class YamlNode {
     return this;
   }
 
+  /** Returns this mapping with each of {@code inheritedKeys} that only {@code defaults} has. */
+  public YamlNode withDefaults(YamlNode defaults, List<String> inheritedKeys) {
+    List<String> ownKeys = getKeys();
+    List<NodeTuple> entries = new ArrayList<>(((MappingNode) node).getValue());
+    List<String> defaultKeys = defaults.getKeys();
+    for (String key : inheritedKeys) {
+      if (defaultKeys.contains(key) && !ownKeys.contains(key)) {
+        entries.add(((MappingNode) defaults.node).getValue().get(defaultKeys.indexOf(key)));
+      }
+    }
+    return new YamlNode(
+        fileName,
+        label,
+        node,
+        new MappingNode(Tag.MAP, entries, ((MappingNode) node).getFlowStyle()));
+  }
+
   /** Returns this mapping's keys in file order. */
   public List<String> getKeys() {
     return List.copyOf(getEntries().keySet());
@@ -154,6 +172,11 @@ public final class YamlNode {
   /** Returns the items under {@code key}; empty if the key is missing. */
   public List<YamlNode> getList(String key) {
     return find(key).map(YamlNode::asList).orElse(List.of());
+  }
+
+  /** Returns the texts of the items under {@code key}; empty if the key is missing. */
+  public List<String> getTexts(String key) {
+    return getList(key).stream().map(YamlNode::asText).toList();
   }
 
   public String asText() {

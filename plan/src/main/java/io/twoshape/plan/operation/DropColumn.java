@@ -19,12 +19,22 @@ public final class DropColumn extends PlanOperation {
     super(node, List.of(node.get("column")), List.of());
     this.defaultValue = defaultValue;
     discardsUnparsedText = node.getBoolean("discard_unparsed", false);
+    if (keepsDefault() && defaultValue != null) {
+      throw node.createError("'keep_default' cannot be combined with 'default'");
+    }
+  }
+
+  /** Returns whether new-shape inserts get the column's own default, as a SQL database has one. */
+  public boolean keepsDefault() {
+    return getPosition().getBoolean("keep_default", false);
   }
 
   @Override
   public PlanOperation bindColumns(List<Column> sourceColumns) {
-    return new DropColumn(
-        getPosition(), DefaultValues.parse(getPosition(), sourceColumns.getFirst()));
+    return keepsDefault()
+        ? this
+        : new DropColumn(
+            getPosition(), DefaultValues.parse(getPosition(), sourceColumns.getFirst()));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ public abstract sealed class PlanOperation
         RenameColumn,
         SplitAtSeparator,
         SplitColumn,
-        SqlTransform,
+        SqlOperation,
         Transform {
   private final YamlNode position;
   private final List<YamlNode> sources;
@@ -50,7 +51,15 @@ public abstract sealed class PlanOperation
                 "rename_column",
                 "add_column",
                 "drop_column",
-                "transform")
+                "transform",
+                "change_type",
+                "widen_integer",
+                "set_not_null",
+                "add_index",
+                "add_constraint",
+                "set_primary_key",
+                "rename_table",
+                "replace_dependents")
             .getKeys();
     if (kinds.size() != 1) {
       throw item.createError("each item of 'operations' must hold exactly one operation");
@@ -64,7 +73,17 @@ public abstract sealed class PlanOperation
           new AddColumn(
               node.allowKeys(
                   "column", "type", "sql_type", "nullable", "default", "old_shape_value"));
-      case "drop_column" -> new DropColumn(node.allowKeys("column", "default", "discard_unparsed"));
+      case "drop_column" ->
+          new DropColumn(node.allowKeys("column", "default", "keep_default", "discard_unparsed"));
+      case "change_type" -> ChangeType.parseSettings(node);
+      case "widen_integer" -> new WidenInteger(node.allowKeys("column"), true);
+      case "set_not_null" -> SetNotNull.parseSettings(node);
+      case "add_index" -> new AddObject("add_index", ObjectDeclaration.parseIndex(node));
+      case "add_constraint" ->
+          new AddObject("add_constraint", ObjectDeclaration.parseConstraint(node));
+      case "set_primary_key" -> new SetPrimaryKey(node);
+      case "rename_table" -> new RenameTable(node);
+      case "replace_dependents" -> new ReplaceDependents(node);
       default ->
           node.find("sql_up").isPresent()
               ? new SqlTransform(node.allowKeys("columns", "into", "sql_up", "sql_down"))
@@ -82,6 +101,21 @@ public abstract sealed class PlanOperation
 
   public final List<ColumnDeclaration> getTargets() {
     return targets;
+  }
+
+  /** Returns whether the shapes' columns differ because of this operation. */
+  public final boolean hasColumns() {
+    return !sources.isEmpty() || !targets.isEmpty();
+  }
+
+  /** Returns the indexes and constraints that this operation adds to the new shape. */
+  public Stream<ObjectDeclaration> streamObjects() {
+    return Stream.empty();
+  }
+
+  /** Returns the new shape's columns that this operation makes NOT NULL without replacing them. */
+  public List<String> listRequiredColumns() {
+    return List.of();
   }
 
   /** Returns the columns that a translation in {@code direction} reads. */

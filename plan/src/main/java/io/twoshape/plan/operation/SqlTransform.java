@@ -1,22 +1,20 @@
 package io.twoshape.plan.operation;
 
 import com.google.common.collect.Lists;
-import io.twoshape.core.row.ErrorCode;
-import io.twoshape.core.row.RefusalException;
 import io.twoshape.plan.input.YamlNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** {@code transform} with one SQL expression for each column of either shape. */
-public final class SqlTransform extends PlanOperation {
+public final class SqlTransform extends SqlOperation {
   private final List<YamlNode> up;
   private final List<YamlNode> down;
 
   SqlTransform(YamlNode node) {
     super(
+        "'sql_up' and 'sql_down'",
         node,
         node.get("columns").asList(),
         node.get("into").asList().stream()
@@ -53,21 +51,6 @@ public final class SqlTransform extends PlanOperation {
         Pattern.compile("\\b" + Pattern.quote(name) + "\\b", Pattern.CASE_INSENSITIVE)
             .matcher(expression.asText())
             .find();
-  }
-
-  @Override
-  @Nullable Object[] translateUp(@Nullable Object[] sourceValues) {
-    throw createRefusal();
-  }
-
-  @Override
-  @Nullable Object[] translateDown(@Nullable Object[] targetValues) {
-    throw createRefusal();
-  }
-
-  private static RefusalException createRefusal() {
-    return new RefusalException(
-        ErrorCode.BAD_REQUEST, "only PostgreSQL evaluates 'sql_up' and 'sql_down'");
   }
 
   private static List<YamlNode> parseExpressions(YamlNode mapping, List<String> outputNames) {

@@ -10,8 +10,14 @@ import java.util.Optional;
  *
  * @param type as in a cast, with its modifiers
  * @param defaultValue an expression; NULL if the column has no default
+ * @param generated whether it is an identity or a generated column
  */
-public record CatalogColumn(String name, String type, boolean nullable, String defaultValue) {
+public record CatalogColumn(
+    String name, String type, boolean nullable, String defaultValue, boolean generated) {
+  public CatalogColumn(String name, String type, boolean nullable, String defaultValue) {
+    this(name, type, nullable, defaultValue, false);
+  }
+
   /** Returns the plan type that has exactly this column's values. */
   public Optional<ColumnType> findPlanType() {
     return Optional.ofNullable(
@@ -36,7 +42,19 @@ public record CatalogColumn(String name, String type, boolean nullable, String d
   }
 
   public CatalogColumn withName(String newName) {
-    return new CatalogColumn(newName, type, nullable, defaultValue);
+    return new CatalogColumn(newName, type, nullable, defaultValue, generated);
+  }
+
+  public boolean isText() {
+    return findPlanType().equals(Optional.of(ColumnType.TEXT));
+  }
+
+  /** Returns an array of text columns, whose elements are compared by their bytes. */
+  public static String formatTextArray(String alias, List<CatalogColumn> columns) {
+    return "ARRAY[%s]"
+        .formatted(
+            Sql.formatList(
+                columns, column -> alias + "." + column.quoteName() + "::text COLLATE \"C\""));
   }
 
   public boolean hasDefault() {

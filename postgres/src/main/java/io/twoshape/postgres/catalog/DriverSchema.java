@@ -28,9 +28,12 @@ public final class DriverSchema {
   /** The replicated tables. */
   public static final List<String> PUBLISHED_TABLES =
       List.of(
-          "twoshape.commit_markers",
+          "twoshape.bypassed_tables",
+          "twoshape.ddl_files",
+          "twoshape.ddl_steps",
           "twoshape.epochs",
           "twoshape.heartbeats",
+          "twoshape.new_objects",
           "twoshape.progress",
           "twoshape.queue",
           "twoshape.row_hashes",
@@ -39,7 +42,7 @@ public final class DriverSchema {
   /** The tables, sequences and views that the scripts create in the schema. */
   public static final List<String> RELATION_NAMES =
       Pattern.compile("\\b(?:TABLE|SEQUENCE|VIEW)(?: IF NOT EXISTS)? twoshape\\.(\\w+)")
-          .matcher(formatCreation("", 0, 0, false))
+          .matcher(formatStatements("", 0, 0, false))
           .results()
           .map(match -> match.group(1))
           .distinct()
@@ -57,12 +60,30 @@ public final class DriverSchema {
       boolean serving,
       long scriptEpoch,
       long lossFenceId,
-      String copyId) {}
+      String copyId,
+      PromotionState promotion) {}
 
   private DriverSchema() {}
 
   /** Returns the script that creates the schema. A standby gets its other rows from the copy. */
   public static String formatCreation(String identity, long term, long epoch, boolean primary) {
+    // pgJDBC commits after about 250 statements of one call, so the script is sent as one.
+    String script = formatStatements(identity, term, epoch, primary);
+    String block =
+        """
+        BEGIN
+          BEGIN
+            SET LOCAL event_triggers = off;
+          EXCEPTION WHEN insufficient_privilege OR undefined_object THEN
+          END;
+          EXECUTE %s;
+        END
+        """
+            .formatted(Sql.quoteText(script));
+    return "DO " + Sql.quoteText(block) + "; ";
+  }
+
+  private static String formatStatements(String identity, long term, long epoch, boolean primary) {
     return String.join(
         "\n",
         Sql.loadScript("state"),
@@ -82,7 +103,7 @@ public final class DriverSchema {
    */
   public static void upgradeSchema(SqlSession session, String expectedIdentity) {
     if (!isCreated(session)
-        || session.queryLastingFact(
+        || session.queryCachedBoolean(
             "SELECT EXISTS (SELECT FROM twoshape.control WHERE format_version >= "
                 + FORMAT_VERSION
                 + ")")) {
@@ -176,7 +197,8 @@ public final class DriverSchema {
                   row.getBoolean("is_serving"),
                   row.getLong("script_epoch"),
                   row.getLong("loss_fence_id"),
-                  Strings.nullToEmpty(row.getString("copy_id")));
+                  Strings.nullToEmpty(row.getString("copy_id")),
+                  PromotionState.readColumns(row));
             });
     if (rows.size() != 1) {
       throw new DatabaseException(
@@ -205,6 +227,6 @@ public final class DriverSchema {
   }
 
   public static boolean isCreated(SqlSession session) {
-    return session.queryLastingFact("SELECT to_regnamespace('twoshape') IS NOT NULL");
+    return session.queryCachedBoolean("SELECT to_regnamespace('twoshape') IS NOT NULL");
   }
 }

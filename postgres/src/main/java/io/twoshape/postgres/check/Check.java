@@ -17,7 +17,25 @@ public enum Check {
   PARTITION_OWNER(ERROR, "role %2$s does not own table %1$s", "run ALTER TABLE %1$s OWNER TO %3$s"),
   CREATE_SCHEMA_PRIVILEGE(
       ERROR, "role %1$s cannot create schemas", "run GRANT CREATE ON DATABASE %2$s TO %1$s"),
-  COLUMN_DEPENDENT(ERROR, "%1$s depends on column %2$s, which the plan replaces", "drop it first"),
+  COLUMN_DEPENDENT(
+      ERROR,
+      "%1$s depends on column %2$s, which the plan replaces",
+      "drop it first, or name a view, trigger, function or policy in replace_dependents; to make a key a bigint, use widen_integer"),
+  KEY_DEPENDENT(
+      ERROR, "%1$s depends on the primary key of %2$s, which the plan replaces", "drop it first"),
+  WIDEN_COLUMN(
+      ERROR,
+      "widen_integer cannot replace column %1$s, because %2$s",
+      "remove that cause, or the operation"),
+  WIDEN_REFERENCE(
+      ERROR,
+      "column %1$s references the widened column %2$s",
+      "list it in the plan's 'tables', as in {table: %3$s, operations: [widen_integer: {column: %4$s}]}"),
+  COLUMN_ORDER(
+      WARNING,
+      "contract moves column %1$s to the end of its table, so an INSERT, a COPY or a SELECT * that "
+          + "relies on the order then uses another column, without an error",
+      "name the columns in each such statement of the applications"),
   GENERATED_COLUMN(ERROR, "column %1$s is generated", "drop its expression first"),
   COLUMN_PRIVILEGES(
       ERROR, "column %1$s has privileges of its own", "grant them on the table instead"),
@@ -73,6 +91,23 @@ public enum Check {
   PRIMARY_KEY(ERROR, "table %1$s needs a primary key of built-in types", "add one"),
   SHAPE_SCHEMA_NAME(ERROR, "the new shape's schema cannot be named %1$s", "choose a shorter 'to'"),
   SHAPE_SCHEMA_EXISTS(ERROR, "the new shape's schema %1$s already exists", "choose another 'to'"),
+  ACCESS_REUSED_NAME(
+      ERROR,
+      "both shapes have a column %1$s, with different meanings",
+      "give the new column another name, or set 'access: view'"),
+  ACCESS_KEY_COLUMN(
+      ERROR,
+      "column %1$s is part of the primary key",
+      "set 'access: view' to rename it, or use widen_integer to make it a bigint"),
+  ACCESS_SOURCE_DEFAULT(
+      ERROR,
+      "column %1$s has a default and its new columns are nullable, so an insert of null in the "
+          + "new shape would get that default",
+      "declare a new column with 'nullable: false', or set 'access: view'"),
+  ACCESS_TWO_DEFAULTS(
+      ERROR,
+      "an insert that omits column %1$s would need a different value in each shape",
+      "remove '%2$s' from the plan, or set 'access: view'"),
   RESERVED_PREFIX(ERROR, "the prefix %1$s is reserved", "rename the columns that have it"),
   COLUMN_NAME_CONFLICT(
       ERROR, "the table has a column %1$s, and so has the new shape", "rename or drop the former"),
@@ -97,7 +132,7 @@ public enum Check {
   TRIGGER_MENTIONS_COLUMN(
       WARNING,
       "trigger %1$s mentions column %2$s, which the plan changes",
-      "change function %3$s first"),
+      "change function %3$s first, or name the trigger in replace_dependents"),
   TRIGGER_EXPANDS_ROW(
       WARNING,
       "trigger %1$s expands a whole row, whose columns the plan changes",
@@ -153,15 +188,27 @@ public enum Check {
   REPLICATION_LIMIT(
       ERROR, "%1$s is %2$s, but the move needs at least %3$s", "raise it, and restart the server"),
   WAL_LEVEL(ERROR, "the server cannot publish", "set wal_level = logical, and restart the server"),
+  WAL_FUNCTIONS(
+      ERROR,
+      "the server does not report its WAL position: %2$s",
+      "let role %1$s call that function, or move the database with your provider's own tools"),
   UNBOUNDED_SLOT(WARNING, "a dead standby site could fill the disk", "set max_slot_wal_keep_size"),
   SYNCHRONOUS_WILDCARD(
       ERROR, "synchronous_standby_names would match the other site", "replace its * by names"),
   UNSYNCHRONIZED_SLOTS(
       WARNING,
       "a failover would break the stream",
-      "name the synchronous standbys' slots in synchronized_standby_slots"),
+      "name the synchronous standbys' slots in synchronized_standby_slots or, on version 16, waive this check"),
   REPLICATION_PRIVILEGE(ERROR, "a privilege is missing", "run ALTER ROLE %1$s REPLICATION"),
   ROLE_MEMBERSHIP(ERROR, "a privilege is missing", "run GRANT %1$s TO %2$s"),
+  SIGNAL_PRIVILEGE(
+      ERROR,
+      "role %1$s cannot end the sessions of %2$s in a cutover",
+      "run GRANT pg_signal_backend TO %1$s or, if the server refuses that, GRANT %2$s TO %1$s"),
+  PROVIDER_ROLE(
+      ERROR,
+      "it lacks the provider's role %1$s, which owns objects or has grants at site %2$s",
+      "run CREATE ROLE %1$s ROLE %3$s"),
   MEMBER_OF_DRIVER_ROLE(
       ERROR, "role %1$s could connect to a sealed database", "run REVOKE %2$s FROM %1$s"),
   CONNECT_GRANTOR(
@@ -170,6 +217,11 @@ public enum Check {
       "run GRANT %1$s TO %2$s at both sites"),
   SUBSCRIPTION_PASSWORD(
       ERROR, "a subscription needs a password for this database", "add it to ~/.pgpass"),
+  SUBSCRIPTION_CONNECTION(
+      ERROR,
+      "its server cannot subscribe to %1$s: %2$s",
+      "let that server connect with a password or, if it needs another address or other files "
+          + "than the control nodes, add subscription_host or subscription_sslrootcert to that URL"),
   TARGET_REPLICATION_ROLE_PRIVILEGE(
       ERROR,
       "conversion must not fire the triggers of table %1$s",
@@ -188,7 +240,6 @@ public enum Check {
 
   // The moving database
   FOREIGN_SUBSCRIPTION(ERROR, "subscription %1$s would write to a sealed database", "drop it"),
-  FOREIGN_SLOT(ERROR, "the logical replication slot %1$s would not move", "drop it"),
   FOREIGN_ORIGIN(
       ERROR,
       "a write under the replication origin %1$s would not be replicated",
@@ -209,27 +260,48 @@ public enum Check {
       ERROR,
       "%1$s is in the driver's schema, which is not replicated",
       "run ALTER TABLE %1$s SET SCHEMA public"),
-  MATERIALIZED_VIEW(
+  UNLOGGED_TABLE(
+      WARNING,
+      "the unlogged table %1$s has %2$s, and the move blocks its clients twice while it rewrites it",
+      "run ALTER TABLE %1$s SET LOGGED at a quiet time, or waive this check"),
+  ROW_SECURITY_PRIVILEGE(
       ERROR,
-      "materialized view %1$s cannot be replicated",
-      "drop it, and create it again after the move"),
-  UNLOGGED_TABLE(ERROR, "table %1$s is unlogged", "run ALTER TABLE %1$s SET LOGGED"),
-  KEYLESS_TABLE(
-      ERROR,
-      "table %1$s has no primary key",
-      "add one, or run ALTER TABLE %1$s REPLICA IDENTITY FULL"),
-  DEFERRABLE_KEY(
-      ERROR, "the primary key of table %1$s is deferrable", "replace it by an immediate one"),
-  REPLICA_IDENTITY(
-      ERROR, "table %1$s has no replica identity", "run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT"),
+      "table %1$s forces row security, which would hide rows from role %3$s",
+      "as a superuser, run ALTER ROLE %3$s BYPASSRLS on both servers"),
   RELATION_OWNER(
       ERROR, "role %3$s does not own %1$s", "run GRANT %2$s TO %3$s, or give it another owner"),
   OWNER_SET_OPTION(
       ERROR, "a subscription writes %1$s as its owner", "run GRANT %2$s TO %3$s WITH SET TRUE"),
   ALWAYS_TRIGGER(
       ERROR, "trigger %1$s would fire at both sites", "run ALTER TABLE %2$s ENABLE TRIGGER %1$s"),
-  EVENT_TRIGGER(ERROR, "event trigger %1$s would fire on the commands of a cutover", "drop it"),
-  EXTENSION_TABLES(ERROR, "the tables of extension %1$s are not replicated", "drop it"),
+  EVENT_TRIGGER(
+      ERROR,
+      "event trigger %1$s would fire at the standby, on a login or in the stream",
+      "run ALTER EVENT TRIGGER %1$s DISABLE or, unless its event is login, ENABLE"),
+  EVENT_TRIGGER_PRIVILEGE(
+      WARNING,
+      "event triggers would fire on the commands of role %1$s, also inside a cutover",
+      "as a superuser, run GRANT SET ON PARAMETER event_triggers TO %1$s or, on version 16, disable them or waive this check"),
+  EXTENSION_PRIVILEGE(
+      ERROR,
+      "only a superuser may create extension %1$s",
+      "as one, run this in the target database: %2$s"),
+  EXTENSION_TABLES(
+      ERROR,
+      "table %1$s of extension %2$s has over 16 MB, which a cutover cannot compare in time",
+      "delete its outdated rows, and run VACUUM FULL %1$s"),
+  EXTENSION_READ_PRIVILEGE(
+      ERROR,
+      "role %3$s cannot read all of %1$s, in which extension %2$s keeps data",
+      "on both servers, run GRANT pg_read_all_data TO %3$s and, for a table with row security, ALTER ROLE %3$s BYPASSRLS"),
+  EXTENSION_WRITE_PRIVILEGE(
+      ERROR,
+      "the extension's data in %1$s differs from site %2$s, and role %3$s cannot write it",
+      "on both servers, run GRANT pg_write_all_data TO %3$s"),
+  STORAGE_EXTENSION(
+      ERROR,
+      "extension %1$s creates and tracks tables of its own, which the stream does not carry",
+      "move this database with the extension's own tools"),
   LARGE_OBJECTS(ERROR, "large objects cannot be replicated", "move them to bytea columns"),
   GENERATED_REPLICA_IDENTITY(
       ERROR,
@@ -242,9 +314,9 @@ public enum Check {
       "map PUBLIC instead, or drop it and create it again after the move"),
   INEXACT_EQUALITY(
       ERROR,
-      "table %1$s has no primary key, and the standby cannot identify a row by column %2$s, "
+      "table %1$s has no usable key, and the standby cannot identify a row by column %2$s, "
           + "whose type %3$s has no exact equality",
-      "add a primary key"),
+      "add a primary key that is not deferrable, or a unique index on NOT NULL columns"),
   UNQUALIFIED_NAME(
       WARNING,
       "function %1$s uses %2$s without its schema, which fails in replication, where "
@@ -260,8 +332,6 @@ public enum Check {
       "constraint %1$s of domain %2$s is not validated, and the standby would refuse a row that"
           + " violates it",
       "run ALTER DOMAIN %2$s VALIDATE CONSTRAINT %1$s"),
-  FOREIGN_PUBLICATION(
-      ERROR, "publication %1$s would not move", "drop it, and create it again after the move"),
   ENUM_HASH_PARTITION(
       ERROR,
       "table %1$s is partitioned by the hash of an enum, which differs between servers",
@@ -279,7 +349,7 @@ public enum Check {
   TARGET_NOT_EMPTY(
       ERROR,
       "the database is not empty, and is no current copy",
-      "drop it and create it again (DROP DATABASE needs WITH (FORCE))"),
+      "during a move, run 'migrate recopy'; otherwise drop it and create it again (DROP DATABASE needs WITH (FORCE))"),
   RESTORE_FAILS(
       ERROR,
       "the schema of site %1$s cannot be created here: %2$s",
@@ -296,24 +366,38 @@ public enum Check {
 
   // The cutover
   CATALOG_DIFFERS(
-      ERROR, "%1$s differs from site %2$s", "DDL is not replicated, so run it at both sites"),
+      ERROR,
+      "%1$s differs from site %2$s",
+      "run the missing DDL at the site that lacks it, and further DDL with 'twoshape ddl'"),
+  EVENT_TRIGGER_DIFFERS(
+      ERROR,
+      "event trigger %1$s differs from the primary's",
+      "as a superuser, run this in the standby database: %2$s"),
+  EXTENSION_ROWS_PENDING(
+      ERROR, "the extension's data in %1$s differs from site %2$s", "wait until it is copied"),
+  MATERIALIZED_VIEW(
+      ERROR, "materialized view %1$s has no rows yet", "wait until twoshape has refreshed it"),
   TRIGGER_PENDING(
       ERROR,
       "%1$s differs from site %2$s",
       "twoshape changes it once the table's open transactions have ended"),
   PRIVILEGED_SESSION(
       ERROR,
-      "a session of role %1$s (application %2$s) is connected, which a seal cannot refuse",
+      "a session of role %1$s (application %2$s) is connected, which a seal cannot refuse or end",
       "end it, and give applications a role that is neither a superuser nor the driver's"),
+  DDL_RUNNING(
+      ERROR, "'twoshape ddl' is running in process %1$s", "wait, or interrupt that command"),
   PREPARED_TRANSACTION(ERROR, "the prepared transaction %1$s is open", "commit it or roll it back"),
   STREAM_CHECK_PENDING(
+      ERROR, "the stream is still being checked for missed commits, after a reconnect", "wait"),
+  OPEN_WRITE_TRANSACTION(
       ERROR,
-      "the stream is still being checked for missed commits, after a time without heartbeats",
-      "wait"),
+      "process %1$s of role %2$s and application %3$s has had a write transaction open since %4$s",
+      "wait for it, or repeat the command with --force, which ends that session"),
   UNPUBLISHED_TABLE(
       ERROR,
       "table %1$s was created after the copy began",
-      "drop it, or create it anew at the standby too, empty and with the same columns"),
+      "a partition or a table of 'twoshape ddl' follows by itself; drop any other, or create it anew at the standby too, empty and with the same columns"),
   REPLICA_NOT_STREAMING(
       ERROR,
       "the physical replica of slot %1$s is not streaming, and would miss the cutover",
@@ -321,7 +405,54 @@ public enum Check {
   REPLICA_LAG(
       ERROR,
       "the physical replica %1$s lags by more than 300 ms",
-      "let it catch up, or stop it and never promote it");
+      "let it catch up, or stop it and never promote it"),
+
+  // Consumers of logical replication
+  ALL_TABLES_PUBLICATION(
+      WARNING,
+      "publication %1$s would also send the tables of schema twoshape, which stop a subscription",
+      "waive this if its consumers ignore that schema; otherwise run BEGIN; DROP PUBLICATION %1$s; CREATE PUBLICATION %1$s FOR TABLES IN SCHEMA %2$s; COMMIT with the same options, during which they keep running"),
+  PUBLISHED_UNLOGGED_TABLE(
+      WARNING,
+      "the move makes table %1$s logged, so publication %2$s would start to send its changes",
+      "waive this if each subscriber has that table, and every other consumer accepts it"),
+  TWO_PHASE_SLOT(
+      ERROR,
+      "slot %1$s decodes prepared transactions, which the other site receives as ordinary ones",
+      "turn off its option two_phase"),
+  ORIGIN_FILTER(
+      ERROR,
+      "the consumer of slot %1$s skips changes with a replication origin, which the stream's have",
+      "remove that option from it, as ALTER SUBSCRIPTION ... SET (origin = any) does, and let it connect"),
+  UNSEEN_CONSUMER(
+      WARNING,
+      "no consumer of slot %1$s was seen streaming, so it may filter by origin, and then miss changes",
+      "keep it connected for 10 s, or check that it has no option such as origin = none"),
+  SLOT_PLUGIN(
+      ERROR,
+      "slot %1$s needs the output plugin %2$s, with which this server creates no slot: %3$s",
+      "install that plugin"),
+  SLOT_NAME_IN_USE(
+      ERROR,
+      "this server has another slot with the name of the primary's slot %1$s",
+      "drop the one that no consumer needs, or give one consumer a copy with another name"),
+  PUBLICATION_DIFFERS(
+      ERROR,
+      "publication %1$s differs from the primary's",
+      "wait or, if the driver's role lacks the privilege, run here as an administrator: %2$s"),
+  SLOT_MIRROR_PENDING(ERROR, "the standby has no current mirror of slot %1$s yet", "wait"),
+  CONSUMER_LAG(
+      ERROR,
+      "the consumer of slot %1$s has not confirmed %2$s, and the standby's WAL lacks earlier changes",
+      "let it catch up, or drop the slot if it is unused"),
+  SUBSCRIBER_COPYING(
+      ERROR,
+      "a subscriber is still copying a table through slot %1$s",
+      "wait, or drop the slot if its subscription is gone"),
+  SLOT_NOT_MOVED(
+      ERROR,
+      "slot %1$s has not been moved to this primary",
+      "stop its consumer and run 'migrate move-slot %1$s --shard %2$s'; if it is unused, drop slot %3$s here");
 
   private final Severity severity;
   private final String messageFormat;

@@ -6,14 +6,43 @@ import io.twoshape.postgres.term.Shard;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 
 /** One object that fails one check. */
 public record Finding(Check check, String object, String message, String remedy) {
+  /** A finding with the arguments of its texts. */
+  private record Row(Check check, List<String> arguments) {
+    Finding createFinding(Optional<ManagedService> service) {
+      Finding finding = check.createFinding(arguments.toArray());
+      return service
+          .flatMap(each -> each.findRemedyFormat(check))
+          .map(
+              format ->
+                  new Finding(
+                      check,
+                      finding.object,
+                      finding.message,
+                      format.formatted(arguments.toArray())))
+          .orElse(finding);
+    }
+  }
+
   /**
-   * Runs {@code sql}, whose rows are a check's id and a text[] with the arguments of its message.
+   * Runs {@code sql}, whose rows are a check's id and a text[] with the arguments of its message. A
+   * privilege that the catalog lacks counts as missing only if the server also refuses its use.
    */
   public static List<Finding> queryFindings(SqlSession session, String sql, Object... parameters) {
-    return session.queryRows(sql, Finding::readFinding, parameters);
+    List<Row> rows = session.queryRows(sql, Finding::readRow, parameters);
+    Optional<ManagedService> service =
+        rows.isEmpty() ? Optional.empty() : ManagedService.findService(session);
+    return rows.stream()
+        .map(row -> row.createFinding(service))
+        .filter(
+            finding ->
+                Privilege.findMissing(finding)
+                    .filter(privilege -> privilege.isGranted(session))
+                    .isEmpty())
+        .toList();
   }
 
   /** Returns this finding with a message that names its database. */
@@ -26,9 +55,7 @@ public record Finding(Check check, String object, String message, String remedy)
     return "[%s] %s; %s".formatted(check.getId(), message, remedy);
   }
 
-  private static Finding readFinding(ResultSet row) throws SQLException {
-    return Check.findById(row.getString(1))
-        .orElseThrow()
-        .createFinding(SqlSession.readTexts(row, 2).toArray());
+  private static Row readRow(ResultSet row) throws SQLException {
+    return new Row(Check.findById(row.getString(1)).orElseThrow(), SqlSession.readTexts(row, 2));
   }
 }

@@ -10,6 +10,9 @@ import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out with one statement whether one database has changed. See probe.sql. */
 final class ChangeProbe extends Reconciler {
@@ -19,57 +22,83 @@ final class ChangeProbe extends Reconciler {
   /** After this many equal results, the probe slows down unless a command waits. */
   private static final int IDLE_PROBE_COUNT = 20;
 
-  private final Site site;
-  private volatile long version;
-  private int unchangedCount;
-  private List<Object> lastState = List.of();
+  /**
+   * Each number rises with each change. It also rises with each probe that has no result, so that
+   * the other steps then poll.
+   *
+   * @param databaseVersion covers the catalog and the driver's progress
+   * @param streamVersion also covers what only a move's checks read, such as slots and audits
+   * @param epochs what {@code getEpochs} returned before the probe
+   */
+  record Result(long databaseVersion, long streamVersion, List<Long> epochs) {}
 
-  ChangeProbe(ShardTerm term, Site site) {
+  /** A subscription stores the password. */
+  private record State(long databaseHash, long streamHash, Optional<String> password) {}
+
+  private final Site site;
+  private final Supplier<List<Long>> getEpochs;
+  private volatile Result result = new Result(0, 0, List.of());
+  private int unchangedCount;
+  private @Nullable State lastState;
+
+  ChangeProbe(ShardTerm term, Site site, Supplier<List<Long>> getEpochs) {
     super(term, Duration.ofSeconds(5));
     this.site = site;
+    this.getEpochs = getEpochs;
   }
 
-  /**
-   * Returns a number that rises with each change. It also rises with each probe that has no result,
-   * so that the other steps then poll.
-   */
-  long getVersion() {
-    return version;
+  Result getResult() {
+    return result;
   }
 
   @Override
   protected Duration runStep(Orders orders) {
+    List<Long> epochs = getEpochs.get();
     Epoch epoch = orders.epoch();
     if (epoch.sealed()
         || epoch.tables().isEmpty()
         || !(epoch.replicating() || epoch.primarySite() == site)) {
+      Result last = result;
+      result = new Result(last.databaseVersion(), last.streamVersion(), epochs);
       return IDLE_DELAY;
     }
-    List<Object> state = List.of();
+    State state = null;
     try {
       state = readState(getSession(site));
     } finally {
-      if (state.isEmpty() || !state.equals(lastState)) {
-        version = getVersion() + 1;
-        unchangedCount = 0;
-      }
-      lastState = state;
+      publishState(state, epochs);
     }
-    unchangedCount = Math.min(unchangedCount + 1, IDLE_PROBE_COUNT);
     return unchangedCount == IDLE_PROBE_COUNT
             && orders.gateRequest().kind() == GateRequest.Kind.NONE
         ? IDLE_INTERVAL
         : INTERVAL;
   }
 
+  private void publishState(@Nullable State state, List<Long> epochs) {
+    boolean isSameDatabase =
+        state != null && lastState != null && state.databaseHash() == lastState.databaseHash();
+    boolean isSame = state != null && state.equals(lastState);
+    Result last = result;
+    result =
+        new Result(
+            last.databaseVersion() + (isSameDatabase ? 0 : 1),
+            last.streamVersion() + (isSame ? 0 : 1),
+            epochs);
+    unchangedCount = isSame ? Math.min(unchangedCount + 1, IDLE_PROBE_COUNT) : 1;
+    lastState = state;
+  }
+
   /** The installer creates or upgrades the schema, and reports why it cannot. */
-  private List<Object> readState(SqlSession session) {
-    return DriverSchema.isCreated(session)
-            && session.queryLastingFact("SELECT to_regproc('twoshape.probe_database') IS NOT NULL")
-        ? List.of(
-            session.queryLong("SELECT twoshape.probe_database()"),
-            // A subscription stores the password.
-            session.getUrl().findPassword())
-        : List.of();
+  private static @Nullable State readState(SqlSession session) {
+    if (!DriverSchema.isCreated(session)
+        || !session.queryCachedBoolean(
+            "SELECT to_regproc('twoshape.probe_database') IS NOT NULL")) {
+      return null;
+    }
+    return session
+        .queryRows(
+            "SELECT twoshape.probe_database(), twoshape.probe_stream()",
+            row -> new State(row.getLong(1), row.getLong(2), session.getUrl().findPassword()))
+        .getFirst();
   }
 }

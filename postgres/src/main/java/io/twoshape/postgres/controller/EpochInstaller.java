@@ -5,15 +5,19 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.catalog.EpochRecord;
+import io.twoshape.postgres.promotion.PromotionGuard;
+import io.twoshape.postgres.promotion.SiteFence;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeScripts;
 import io.twoshape.postgres.shape.ViewFence;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +27,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EpochInstaller extends Reconciler {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FENCED_POLL_INTERVAL = Duration.ofSeconds(3);
   private static final Duration REPORT_AGE_MAX = Duration.ofSeconds(3);
 
   private static final String CONNECTION_EXCEPTION_CLASS = "08";
+
+  /** The SQLSTATE of a seal that no retry can complete. */
+  private static final String SEAL_REFUSED = "TS002";
+
+  /** A router may spend 250 ms of it waiting for open transactions. */
+  private static final long ROUTER_TIMEOUT_MILLIS_MIN = 400;
+
+  /** The waits for both tiers must fit the session's timeout. */
+  private static final long ROUTER_TIMEOUT_MILLIS_MAX = 2000;
 
   /** Each step waits for the previous epoch, except one rollback or abort. */
   private static final int EPOCH_GAP_MAX = 2;
@@ -33,22 +47,39 @@ public final class EpochInstaller extends Reconciler {
   /** The last epoch that the database has durably, and the request that this answers. */
   public record Report(long epoch, long refreshId, Duration roundTrip) {}
 
+  private record Refusal(long epoch, String reason) {}
+
   private final Site site;
+  private final long routerTimeoutMillis;
   private final Supplier<EpochInstaller> peer;
   private final ViewFence viewFence;
+  private final PromotionGuard promotionGuard;
   private final Runnable onConnectionLoss;
   private volatile @Nullable Report report;
   private volatile long answerNanos = System.nanoTime();
+  private volatile Refusal refusal = new Refusal(0, "");
+  private List<Long> preparedRequest = List.of();
+  private long attemptedSealEpoch;
   private boolean termStarted;
   private boolean retired;
+  private volatile boolean isFenced;
   private Epoch installed = Epoch.INITIAL;
 
   /** {@code onConnectionLoss} runs whenever the server has reset or ignored a connection. */
   EpochInstaller(
-      ShardTerm term, Site site, Supplier<EpochInstaller> peer, Runnable onConnectionLoss) {
+      ShardTerm term,
+      Site site,
+      Duration drainTimeout,
+      Supplier<EpochInstaller> peer,
+      PromotionGuard promotionGuard,
+      Runnable onConnectionLoss) {
     super(term, Duration.ofSeconds(5));
     this.site = site;
+    routerTimeoutMillis =
+        Math.clamp(
+            drainTimeout.toMillis() / 2, ROUTER_TIMEOUT_MILLIS_MIN, ROUTER_TIMEOUT_MILLIS_MAX);
     this.peer = peer;
+    this.promotionGuard = promotionGuard;
     this.onConnectionLoss = onConnectionLoss;
     viewFence = new ViewFence(term);
   }
@@ -58,6 +89,20 @@ public final class EpochInstaller extends Reconciler {
     return Optional.ofNullable(report).filter(_ -> getSilence().compareTo(REPORT_AGE_MAX) < 0);
   }
 
+  /** Returns why the database has refused the seal of {@code epoch} for good. */
+  Optional<String> findSealRefusal(Epoch epoch) {
+    return Optional.of(refusal)
+        .filter(last -> last.epoch() == epoch.number() && epoch.sealed())
+        .map(Refusal::reason);
+  }
+
+  /** Says that this detached database has returned after the other site's promotion. */
+  Optional<String> describeFence() {
+    return isFenced
+        ? Optional.of(term.shard().locateMessage(site, SiteFence.describeFence(site)))
+        : Optional.empty();
+  }
+
   /** Returns the time since the database's last answer, or since the term began. */
   Duration getSilence() {
     return Duration.ofNanos(System.nanoTime() - answerNanos);
@@ -65,8 +110,13 @@ public final class EpochInstaller extends Reconciler {
 
   @Override
   protected void onFailure(DatabaseException error) {
+    isFenced = false;
     if (error.getSqlState().startsWith(CONNECTION_EXCEPTION_CLASS)) {
       onConnectionLoss.run();
+    } else if (error.getSqlState().equals(SEAL_REFUSED)) {
+      refusal =
+          new Refusal(attemptedSealEpoch, term.shard().locateMessage(site, error.getMessage()));
+      term.onChange().run();
     }
   }
 
@@ -76,30 +126,57 @@ public final class EpochInstaller extends Reconciler {
     boolean primary = epoch.primarySite() == site;
     if (!primary && !epoch.replicating()) {
       retireStandby(epoch);
-      return POLL_INTERVAL;
+      return isFenced ? FENCED_POLL_INTERVAL : POLL_INTERVAL;
     }
     retired = false;
-    long startNanos = System.nanoTime();
+    isFenced = false;
     // Inside a write pause, each round trip counts.
     boolean inCutover =
         termStarted
-            && epoch.number() == installed.number() + 1
-            && (epoch.sealed() || installed.sealed());
+            && (epoch.number() == installed.number() + 1
+                ? epoch.sealed() || installed.sealed()
+                : epoch.number() == installed.number() + 2
+                    && epoch.number() == attemptedSealEpoch + 1);
+    if (epoch.sealed()) {
+      attemptedSealEpoch = epoch.number();
+    } else if (installed.number() == epoch.number()) {
+      prepareSeal(orders);
+    }
+    long startNanos = System.nanoTime();
     if (!inCutover && !pollDatabase(orders)) {
       return POLL_INTERVAL;
     }
     if (installed.number() == epoch.number()) {
       return POLL_INTERVAL;
     }
+    if (!primary && inCutover && epoch.primarySince() == epoch.number()) {
+      // Requests then cross the link while the new primary opens.
+      getSession(site).execute("SELECT twoshape.notify_routers('handover', ?)", epoch.number());
+    }
     if (primary) {
       viewFence.installEpoch(getSession(site), epoch, () -> installAtPrimary(epoch, inCutover));
     } else if (!getSession(site)
-        .queryBoolean("SELECT twoshape.confirm_epoch(?, ?)", term.term(), epoch.number())) {
+        .queryBoolean(
+            "SELECT twoshape.confirm_epoch(?, ?, ?)",
+            term.term(),
+            epoch.number(),
+            epoch.sealed())) {
       return epoch.sealed() ? Duration.ofMillis(1) : POLL_INTERVAL;
     }
     installed = epoch;
     publishReport(orders, startNanos);
     return POLL_INTERVAL;
+  }
+
+  /** Runs once for each cutover command, and again for its preflight, which waits for it. */
+  private void prepareSeal(Orders orders) {
+    List<Long> request = List.of(orders.gateRequest().id(), orders.refreshId());
+    if (termStarted
+        && orders.gateRequest().kind() == GateRequest.Kind.CUTOVER
+        && !request.equals(preparedRequest)) {
+      preparedRequest = request;
+      getSession(site).execute("SELECT twoshape.prepare_seal()");
+    }
   }
 
   /** Returns whether the database has the driver's schema, and this term. */
@@ -110,7 +187,8 @@ public final class EpochInstaller extends Reconciler {
     if (!termStarted) {
       term.terminateEarlierSessions(session);
     }
-    Optional<DriverSchema.ControlRow> control = readUpgradedControlRow(session);
+    Optional<DriverSchema.ControlRow> control =
+        promotionGuard.checkDatabase(site, session, readUpgradedControlRow(session), epoch);
     // The first migration is the first change to the database.
     long storedEpoch = control.map(DriverSchema.ControlRow::epoch).orElse(1L);
     if (epoch.tables().isEmpty()) {
@@ -161,13 +239,14 @@ public final class EpochInstaller extends Reconciler {
       throw new DatabaseException(
           "the database has lost schema twoshape; restore it from a dump that includes that schema");
     }
-    var _ = orders.findMigratingTable().map(table -> ShapeLayout.read(getSession(site), table));
+    var _ = ShapeLayout.readAll(getSession(site), orders.listMigratingTables());
   }
 
   private void installAtPrimary(Epoch epoch, boolean inCutover) {
     SqlSession session = getSession(site);
     if (epoch.sealed()) {
-      session.execute("CALL twoshape.seal_database(?, ?)", term.term(), epoch.number());
+      session.execute(
+          "CALL twoshape.seal_database(?, ?, ?)", term.term(), epoch.number(), routerTimeoutMillis);
       return;
     }
     ShapeScripts.Script script =
@@ -177,7 +256,7 @@ public final class EpochInstaller extends Reconciler {
         term.term(),
         epoch.number(),
         epoch.primarySince(),
-        script.preparation(),
+        script.formatPreparation(),
         script.changes());
   }
 
@@ -193,13 +272,17 @@ public final class EpochInstaller extends Reconciler {
       return;
     }
     try (SqlSession session = getSession(site)) {
-      if (readUpgradedControlRow(session).isPresent()) {
+      Optional<DriverSchema.ControlRow> control = readUpgradedControlRow(session);
+      isFenced =
+          control.filter(row -> promotionGuard.fenceIfReplaced(site, session, row)).isPresent();
+      if (control.isPresent() && !isFenced) {
         session.execute(
             term.formatCommand(epoch) + "SELECT twoshape.stop_replication(?)",
             term.shard().formatSlotName(site));
       }
     }
-    retired = true;
+    // Status names a fenced database until it is emptied or dropped.
+    retired = !isFenced;
   }
 
   private void publishReport(Orders orders, long startNanos) {

@@ -5,21 +5,28 @@ import com.google.common.collect.Streams;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.postgres.ddl.PartitionFollower;
+import io.twoshape.postgres.promotion.PromotionGuard;
+import io.twoshape.postgres.replication.ConsumerFollower;
 import io.twoshape.postgres.replication.CutoverMonitor;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.replication.StandbyGuard;
+import io.twoshape.postgres.replication.StreamAuditor;
 import io.twoshape.postgres.replication.StreamMonitor;
 import io.twoshape.postgres.replication.StreamSetup;
-import io.twoshape.postgres.term.Inspector;
+import io.twoshape.postgres.replication.WriterMonitor;
+import io.twoshape.postgres.routing.RouteMonitor;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.postgres.term.ShardTerm;
 import io.twoshape.postgres.term.StepScheduler;
-import io.twoshape.postgres.work.BulkJobs;
+import io.twoshape.postgres.upgrade.ContractUpgrader;
 import io.twoshape.postgres.work.PendingEpoch;
+import io.twoshape.postgres.work.StandbyWarmer;
 import io.twoshape.postgres.work.WorkAssignment;
 import io.twoshape.postgres.work.WorkReport;
+import io.twoshape.postgres.worker.ShardWork;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -34,8 +41,8 @@ import java.util.stream.Stream;
  * change. The installers have threads of their own, because a write pause waits for them.
  */
 public final class ShardController {
-  /** The other shards may still be opening, so inspections would extend their write pause. */
-  private static final Duration INSPECTION_DELAY_AFTER_SEAL = Duration.ofMillis(500);
+  /** The inspections do not wait for a slower probe of a new epoch. */
+  private static final Duration PROBE_WAIT_TIME_MAX = Duration.ofSeconds(1);
 
   /** A statement that has waited for less may already use a restarted server. */
   private static final Duration DEAD_SOCKET_WAIT_TIME = Duration.ofSeconds(1);
@@ -46,60 +53,96 @@ public final class ShardController {
       ChangeProbe probe,
       StatisticsMonitor statistics) {}
 
+  /** What the inspections depend on. See {@link ChangeProbe.Result}. */
+  private record Versions(List<Long> epochs, long databaseVersion, long streamVersion) {}
+
   private final ShardTerm term;
   private final StepScheduler scheduler;
   private final Map<Site, SiteSteps> sites = new EnumMap<>(Site.class);
+  private final PromotionGuard promotionGuard;
   private final StreamSetup streamSetup;
   private final StandbyGuard standbyGuard;
   private final CutoverMonitor cutoverMonitor;
-  private final BlockerMonitor blockerMonitor;
+  private final ConsumerFollower consumerFollower;
+  private final WriterMonitor writerMonitor;
+  private final RouteMonitor routeMonitor;
+  private final DependencyInspector dependencyInspector;
   private final TableLockMonitor lockMonitor;
   private final List<Reconciler> steps;
-  private final BulkJobs bulkJobs;
+  private final ShardWork bulkJobs;
+  private Versions versions = new Versions(List.of(), 0, 0);
+  private long probedNanos = System.nanoTime();
   private volatile Orders orders;
-  private volatile WorkReport workReport;
+  private volatile WorkReport workReport = WorkReport.UNKNOWN;
 
   /** {@code onChange} says, on any thread, that a command may be waiting for the next report. */
   public ShardController(
-      Shard shard, long termNumber, Orders firstOrders, UsageTotals usage, Runnable onChange) {
+      Shard shard,
+      long termNumber,
+      Orders firstOrders,
+      Duration drainTimeout,
+      UsageTotals usage,
+      ShardWork bulkJobs,
+      Runnable onChange) {
+    this.bulkJobs = bulkJobs;
     orders = firstOrders;
     term = new ShardTerm(shard, termNumber, () -> orders, onChange);
-    scheduler = new StepScheduler(term, this::assignWork);
+    scheduler = new StepScheduler(term, this::updateInputs);
+    promotionGuard = new PromotionGuard(term);
     streamSetup = new StreamSetup(term, this::isConverted);
     standbyGuard = new StandbyGuard(term);
     cutoverMonitor = new CutoverMonitor(term, this::isStreaming, this::isHeartbeatConfirmed);
-    blockerMonitor = new BlockerMonitor(term);
+    consumerFollower = new ConsumerFollower(term, this::isStreaming);
+    writerMonitor = new WriterMonitor(term, this::isCutoverReady);
+    routeMonitor = new RouteMonitor(term);
+    dependencyInspector = new DependencyInspector(term);
     lockMonitor = new TableLockMonitor(term);
-    shard.listSites().forEach(this::addSiteSteps);
-
-    scheduler.addPooledReconciler(standbyGuard, this::getEpoch);
-    scheduler.addPooledReconciler(
+    scheduler.addPoll(standbyGuard, this::getEpoch);
+    scheduler.addPoll(
         new UsageMonitor(term, (sample, times) -> usage.addSample(shard.index(), sample, times)),
         this::getEpoch);
-    scheduler.addPooledReconciler(
-        streamSetup, () -> List.of(getDatabaseInputs(), orders.work(), isConverted()));
-    scheduler.addPooledReconciler(
+    scheduler.addInspection(streamSetup, () -> List.of(versions, orders.work(), isConverted()));
+    scheduler.addInspection(
         cutoverMonitor,
         () ->
             List.of(
-                getGateInputs(cutoverMonitor),
+                versions,
+                cutoverMonitor.trackRequest(orders),
                 isStreaming(),
                 isHeartbeatConfirmed(getEpoch().primarySite())));
-    scheduler.addPooledReconciler(blockerMonitor, () -> getGateInputs(blockerMonitor));
-    scheduler.addPooledReconciler(lockMonitor, () -> getGateInputs(lockMonitor));
+    scheduler.addPoll(
+        writerMonitor,
+        () ->
+            List.of(
+                getEpoch().number(),
+                getInstalledEpoch(getEpoch().primarySite()),
+                orders.gateRequest(),
+                isCutoverReady()));
+    scheduler.addPoll(
+        new StreamAuditor(term),
+        () -> List.of(getEpoch().replicating(), versions.streamVersion(), isAuditPending()));
+    scheduler.addPoll(
+        routeMonitor, () -> List.of(getEpoch().number(), routeMonitor.trackRequest(orders)));
+    scheduler.addInspection(consumerFollower, () -> List.of(getDatabaseInputs(), isStreaming()));
+    scheduler.addInspection(new PartitionFollower(term), this::getDatabaseInputs);
+    scheduler.addInspection(
+        new StandbyWarmer(term, this::isStreaming),
+        () -> List.of(getDatabaseInputs(), orders.work().paused(), isStreaming()));
+    scheduler.addInspection(
+        dependencyInspector, () -> List.of(getDatabaseInputs(), orders.gateRequest()));
+    scheduler.addPoll(
+        lockMonitor, () -> List.of(getDatabaseInputs(), lockMonitor.trackRequest(orders)));
+    shard.listSites().forEach(site -> addSiteSteps(site, drainTimeout));
     steps = scheduler.listReconcilers();
-
-    bulkJobs = new BulkJobs(shard, termNumber, createAssignment(), this::receiveWorkReport);
-    workReport = bulkJobs.createReport();
   }
 
-  private void addSiteSteps(Site site) {
+  private void addSiteSteps(Site site, Duration drainTimeout) {
     ShardTerm installerTerm =
         new ShardTerm(term.shard(), term.term(), term.orders(), this::announceChange);
     HeartbeatWriter heartbeat =
         new HeartbeatWriter(
             term, site, this::isStreaming, () -> getSteps(site.getOther()).heartbeat());
-    ChangeProbe probe = new ChangeProbe(term, site);
+    ChangeProbe probe = new ChangeProbe(term, site, this::listEpochs);
     StatisticsMonitor statistics = new StatisticsMonitor(term, site);
     sites.put(
         site,
@@ -107,14 +150,16 @@ public final class ShardController {
             new EpochInstaller(
                 installerTerm,
                 site,
+                drainTimeout,
                 () -> Objects.requireNonNull(sites.get(site.getOther())).installer(),
+                promotionGuard,
                 () -> cancelStepsAt(site, DEAD_SOCKET_WAIT_TIME)),
             heartbeat,
             probe,
             statistics));
 
     // A shared session would add its waits to the measured lag.
-    scheduler.addReconciler(
+    scheduler.addDedicatedPoll(
         heartbeat,
         () ->
             List.of(
@@ -123,35 +168,29 @@ public final class ShardController {
                 isStreaming(),
                 heartbeat.hasPendingHeartbeat(),
                 isStreaming() && getSteps(site.getOther()).heartbeat().hasPendingHeartbeat()));
-    scheduler.addPooledReconciler(statistics, () -> getEpoch().replicating());
-    scheduler.addPooledReconciler(
-        probe,
-        () -> List.of(getEpoch().number(), getInstalledEpoch(site), orders.gateRequest().id()));
-    scheduler.addPooledReconciler(new StreamMonitor(term, site), this::getEpoch);
-    scheduler.addPooledReconciler(new ContractUpgrader(term, site), this::getDatabaseInputs);
-    scheduler.addPooledReconciler(
+    scheduler.addPoll(statistics, () -> getEpoch().replicating());
+    scheduler.addPoll(probe, () -> List.of(listEpochs(), orders.gateRequest().id()));
+    scheduler.addPoll(new StreamMonitor(term, site), this::getEpoch);
+    scheduler.addInspection(new ContractUpgrader(term, site), this::getDatabaseInputs);
+    scheduler.addInspection(
         new ShapeMaintainer(
             new ShardTerm(term.shard(), term.term(), this::getWorkOrders, term.onChange()), site),
-        () -> List.of(getWorkOrders().epoch(), getInstalledEpoch(site), probe.getVersion()));
+        () -> List.of(getWorkOrders().epoch(), getDatabaseInputs()));
   }
 
   public void start() {
     sites.values().forEach(site -> site.installer().start());
+    bulkJobs.startWork(createAssignment(), this::receiveWorkReport);
     scheduler.start();
-    bulkJobs.start();
   }
 
   public void stop() {
     sites.values().forEach(site -> site.installer().stop());
     scheduler.stop();
-    bulkJobs.stop();
   }
 
   public void assignOrders(Orders newOrders) {
     Orders oldOrders = orders;
-    if (oldOrders.epoch().sealed() && !newOrders.epoch().sealed()) {
-      scheduler.deferChanges(INSPECTION_DELAY_AFTER_SEAL);
-    }
     orders = newOrders;
     if (newOrders.epoch().number() != oldOrders.epoch().number()
         || newOrders.refreshId() != oldOrders.refreshId()) {
@@ -177,7 +216,9 @@ public final class ShardController {
         streamSetup.isStandbyUnusable(),
         work,
         cutoverMonitor.findResult(current).filter(_ -> isStreaming()),
-        blockerMonitor.findResult(current),
+        writerMonitor.findResult(current),
+        routeMonitor.findResult(current),
+        dependencyInspector.findResult(current),
         lockMonitor.findResult(current),
         listProblems(current.epoch(), work));
   }
@@ -185,6 +226,7 @@ public final class ShardController {
   private static ShardReport.SiteReport createSiteReport(SiteSteps site, Orders current) {
     return new ShardReport.SiteReport(
         site.installer().findReport(),
+        site.installer().findSealRefusal(current.epoch()),
         site.installer().getSilence(),
         site.heartbeat().measureLag(current.refreshId()),
         site.statistics().getStatistics());
@@ -198,6 +240,9 @@ public final class ShardController {
             .map(site -> getSteps(site).installer());
     return Streams.concat(
             Stream.concat(installers, steps.stream()).flatMap(step -> step.findProblem().stream()),
+            routeMonitor.findResult(orders).stream().flatMap(route -> route.problems().stream()),
+            sites.values().stream().flatMap(site -> site.installer().describeFence().stream()),
+            consumerFollower.listNotices().stream(),
             work.problems().stream(),
             work.mismatches().stream())
         .distinct()
@@ -209,7 +254,30 @@ public final class ShardController {
     bulkJobs.cancelStepsAt(site, waitTimeMin);
   }
 
-  private void assignWork() {
+  /**
+   * An epoch changes both databases, one after the other. The inspections run once for all of that,
+   * when both have installed it and been probed.
+   */
+  private void updateInputs() {
+    List<Long> epochs = listEpochs();
+    List<ChangeProbe.Result> results =
+        sites.values().stream().map(site -> site.probe().getResult()).toList();
+    Epoch epoch = getEpoch();
+    boolean isProbed =
+        results.stream().allMatch(result -> result.epochs().equals(epochs))
+            && getInstalledEpoch(epoch.primarySite()) == epoch.number()
+            && (!isStreaming()
+                || getInstalledEpoch(epoch.primarySite().getOther()) == epoch.number());
+    if (isProbed) {
+      probedNanos = System.nanoTime();
+    }
+    if (isProbed || System.nanoTime() - probedNanos > PROBE_WAIT_TIME_MAX.toNanos()) {
+      versions =
+          new Versions(
+              epochs,
+              results.stream().mapToLong(ChangeProbe.Result::databaseVersion).sum(),
+              results.stream().mapToLong(ChangeProbe.Result::streamVersion).sum());
+    }
     bulkJobs.assignWork(createAssignment());
   }
 
@@ -218,7 +286,7 @@ public final class ShardController {
     return new WorkAssignment(
         new Orders(work.epoch(), work.work(), 0),
         isStreaming(),
-        getDatabaseVersion(),
+        versions.databaseVersion(),
         cutoverMonitor.getComparisonRequestId());
   }
 
@@ -234,18 +302,14 @@ public final class ShardController {
 
   /** Returns a value that changes with the epoch, its installation, or either database. */
   private List<Object> getDatabaseInputs() {
-    return List.of(
-        getEpoch().number(),
-        sites.keySet().stream().map(this::getInstalledEpoch).toList(),
-        getDatabaseVersion());
+    return List.of(versions.epochs(), versions.databaseVersion());
   }
 
-  private List<Object> getGateInputs(Inspector<?> inspector) {
-    return List.of(getDatabaseInputs(), inspector.trackRequest(orders));
-  }
-
-  private long getDatabaseVersion() {
-    return sites.values().stream().mapToLong(site -> site.probe().getVersion()).sum();
+  /** Returns the current epoch, and the one that each site has installed. */
+  private List<Long> listEpochs() {
+    return Stream.concat(
+            Stream.of(getEpoch().number()), sites.keySet().stream().map(this::getInstalledEpoch))
+        .toList();
   }
 
   private long getInstalledEpoch(Site site) {
@@ -265,12 +329,22 @@ public final class ShardController {
     return orders.epoch();
   }
 
+  /** A copy would hold back the build of an index, and its schema could have an unfinished one. */
   private boolean isConverted() {
-    return workReport.progress().isScanned(orders);
+    return workReport.progress().isScanned(orders)
+        && workReport.newObjects().equals(new WorkReport.Readiness(getEpoch().number(), ""));
   }
 
   private boolean isStreaming() {
     return streamSetup.getStream().state() == Replication.State.STREAMING;
+  }
+
+  private boolean isCutoverReady() {
+    return cutoverMonitor.findResult(orders).filter(CutoverMonitor.Inspection::isClear).isPresent();
+  }
+
+  private boolean isAuditPending() {
+    return getSteps(getEpoch().primarySite()).heartbeat().measureLag(0).auditPending();
   }
 
   private boolean isHeartbeatConfirmed(Site site) {

@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.replication.CutoverMonitor;
+import io.twoshape.postgres.shape.RetiredColumns;
 import io.twoshape.postgres.work.WorkReport;
 import java.util.List;
 import java.util.Optional;
@@ -28,23 +29,37 @@ public record ShardGates(List<ShardReport> reports) {
           createGate(
               "catalog",
               "the sites have equal schemas and roles, and a seal can end every session",
-              ShardGates::listCutoverBlockers));
+              ShardGates::listCutoverBlockers),
+          createGate(
+              "route",
+              "every registered PgBouncer can follow a cutover",
+              report -> listRouteBlockers(report, query.force())));
     }
     if (transition instanceof Transition.Advance && to.phase() == Phase.DUAL_SHAPE) {
       return List.of(
           createGate("conversion", "every row is converted", ShardGates::listConversionBlockers),
-          createLockGate(Transitions.findChangingTable(to)));
+          createObjectGate(),
+          createLockGate(Transitions.listChangingTables(to)));
+    }
+    if (transition instanceof Transition.DisableOldShape) {
+      Optional<String> blocker =
+          Transitions.listChangingTables(to).stream()
+              .flatMap(table -> RetiredColumns.findDisableBlocker(table).stream())
+              .findFirst();
+      if (blocker.isPresent()) {
+        return List.of(new Gate("dependents", false, blocker.get()));
+      }
     }
     if (transition instanceof Transition.Amend
         || transition instanceof Transition.DisableOldShape) {
-      return List.of(createLockGate(Transitions.findChangingTable(to)));
+      return List.of(createLockGate(Transitions.listChangingTables(to)));
     }
     if (transition instanceof Transition.Discard) {
-      return listRemovalGates("discard", Transitions.findChangingTable(to).orElseThrow());
+      return listRemovalGates("discard", Transitions.listChangingTables(to));
     }
     if (transition instanceof Transition.Cleanup cleanup) {
       return listRemovalGates(
-          "cleanup", Transitions.selectCleanupTable(query.from(), cleanup.table()));
+          "cleanup", Transitions.selectCleanupTables(query.from(), cleanup.table()));
     }
     if (transition instanceof Transition.Advance && to.phase() == Phase.CONTRACT) {
       return List.of(
@@ -56,16 +71,26 @@ public record ShardGates(List<ShardReport> reports) {
                       : Stream.concat(
                               blockers.contract().stream(), blockers.boundFunctions().stream())
                           .toList()),
-          createLockGate(Transitions.findChangingTable(to)));
+          createObjectGate(),
+          createLockGate(Transitions.listChangingTables(to)));
     }
     return List.of();
   }
 
-  private List<Gate> listRemovalGates(String stepName, Table table) {
+  private List<Gate> listRemovalGates(String stepName, List<Table> tables) {
     return List.of(
         createDependentsGate(
-            stepName, blockers -> blockers.discardByTableId().getOrDefault(table.id(), List.of())),
-        createLockGate(Optional.of(table)));
+            stepName,
+            blockers ->
+                tables.stream()
+                    .flatMap(
+                        table ->
+                            blockers
+                                .discardByTableId()
+                                .getOrDefault(table.id(), List.of())
+                                .stream())
+                    .toList()),
+        createLockGate(tables));
   }
 
   private static List<String> listCopyBlockers(ShardReport report) {
@@ -85,12 +110,31 @@ public record ShardGates(List<ShardReport> reports) {
   }
 
   private static List<String> listCutoverBlockers(ShardReport report) {
+    CutoverMonitor.Inspection inspection = report.cutoverInspection().orElse(null);
+    if (inspection == null) {
+      return describeShard(report, "the catalogs of shard %s have not been compared recently");
+    }
+    if (!inspection.isClear()) {
+      return inspection.blockers();
+    }
+    // The preflight's heartbeat is newer than the inspection.
+    if (report.isAuditPending()) {
+      return List.of(
+          CutoverMonitor.describePendingAudit(
+              report.shard(), report.epoch().primarySite().getOther()));
+    }
     return report
-        .cutoverInspection()
-        .map(CutoverMonitor.Inspection::blockers)
+        .writerBlockers()
         .orElseGet(
-            () ->
-                describeShard(report, "the catalogs of shard %s have not been compared recently"));
+            () -> describeShard(report, "the transactions of shard %s have not been read yet"));
+  }
+
+  private static List<String> listRouteBlockers(ShardReport report, boolean force) {
+    return report
+        .route()
+        .map(route -> route.listGateBlockers(force))
+        .orElseGet(
+            () -> describeShard(report, "the PgBouncers of shard %s have not been read yet"));
   }
 
   private static List<String> listConversionBlockers(ShardReport report) {
@@ -106,8 +150,20 @@ public record ShardGates(List<ShardReport> reports) {
         : List.of(report.shard().locateMessage(epoch.primarySite(), blocker));
   }
 
+  private Gate createObjectGate() {
+    return createGate(
+        "indexes",
+        "the new shape's indexes and constraints are built",
+        report -> {
+          WorkReport.Readiness readiness = report.work().newObjects();
+          return readiness.epoch() == report.epoch().number()
+              ? Stream.of(readiness.blocker()).filter(blocker -> !blocker.isEmpty()).toList()
+              : describeShard(report, "the indexes of shard %s have not been read yet");
+        });
+  }
+
   private Gate createDependentsGate(
-      String stepName, Function<BlockerMonitor.Blockers, List<String>> selector) {
+      String stepName, Function<DependencyInspector.Blockers, List<String>> selector) {
     return createGate(
         "dependents",
         "nothing depends on what " + stepName + " removes",
@@ -121,17 +177,19 @@ public record ShardGates(List<ShardReport> reports) {
                             report, "the catalog of shard %s has not been read recently")));
   }
 
-  private Gate createLockGate(Optional<Table> lockedTable) {
+  private Gate createLockGate(List<Table> tables) {
     return createGate(
-        "table-lock",
-        "the table's lock is available",
-        report -> lockedTable.map(table -> listLockBlockers(report, table.id())).orElse(List.of()));
+        "table-lock", "the table's lock is available", report -> listLockBlockers(report, tables));
   }
 
-  private static List<String> listLockBlockers(ShardReport report, int tableId) {
+  private static List<String> listLockBlockers(ShardReport report, List<Table> tables) {
     return report
         .lockBlockersByTableId()
-        .map(blockers -> Stream.ofNullable(blockers.get(tableId)).toList())
+        .map(
+            blockers ->
+                tables.stream()
+                    .flatMap(table -> Stream.ofNullable(blockers.get(table.id())))
+                    .toList())
         .orElseGet(() -> describeShard(report, "the locks of shard %s have not been read yet"));
   }
 

@@ -9,6 +9,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.replication.CutoverMonitor;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.replication.StreamSetup;
+import io.twoshape.postgres.routing.RouteStatus;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.postgres.work.WorkReport;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.Optional;
  *
  * @param epoch the committed epoch, which the databases may still lack
  * @param standbyClosed whether this term has closed the standby of the running move, or failed to
+ * @param writerBlockers the open write transactions that a seal could not end safely
  * @param lockBlockersByTableId why a table's lock is unavailable, with the remedy
  */
 public record ShardReport(
@@ -34,18 +36,22 @@ public record ShardReport(
     boolean standbyUnusable,
     WorkReport work,
     Optional<CutoverMonitor.Inspection> cutoverInspection,
-    Optional<BlockerMonitor.Blockers> dependents,
+    Optional<List<String>> writerBlockers,
+    Optional<RouteStatus> route,
+    Optional<DependencyInspector.Blockers> dependents,
     Optional<Map<Integer, String>> lockBlockersByTableId,
     List<String> problems) {
   /**
    * One database.
    *
    * @param installation empty unless the database has answered recently
+   * @param sealRefusal why the database will never complete the current seal
    * @param silence the time since its last answer, or since the term began
    * @param lag that of the stream from this database
    */
   public record SiteReport(
       Optional<EpochInstaller.Report> installation,
+      Optional<String> sealRefusal,
       Duration silence,
       HeartbeatWriter.Lag lag,
       DatabaseStatistics statistics) {}
@@ -60,6 +66,10 @@ public record ShardReport(
         && findSite(site).orElseThrow().lag().refreshId() == refreshId;
   }
 
+  public boolean isAuditPending() {
+    return findSite(epoch.primarySite()).filter(site -> site.lag().auditPending()).isPresent();
+  }
+
   public Optional<ShardStatus> findStatus(Site site) {
     return findInstallation(site)
         .map(
@@ -69,7 +79,7 @@ public record ShardReport(
                     shard.index(),
                     0,
                     term,
-                    isEpochPending()
+                    isEpochPending() || isSealPending()
                         ? Math.min(installation.epoch(), epoch.number() - 1)
                         : installation.epoch(),
                     0,
@@ -103,6 +113,14 @@ public record ShardReport(
     return epoch.replicating()
         ? epoch.phase() == Phase.EXPAND && !standbyClosed
         : !epoch.tables().isEmpty() && stream.state() != Replication.State.OFF;
+  }
+
+  /** The source checks its catalog after its marker, so a drain counts only with its report. */
+  private boolean isSealPending() {
+    return epoch.sealed()
+        && findInstallation(epoch.primarySite())
+            .filter(source -> source.epoch() == epoch.number())
+            .isEmpty();
   }
 
   private Replication describeReplication(Site site) {

@@ -21,14 +21,16 @@ final class StatisticsMonitor extends Reconciler {
   /** An id below 16384 is built in. A scan counts its rows at the table or at the index. */
   private static final String QUERY =
       """
-      SELECT counts.*, (pg_current_wal_lsn() - restart_lsn)::bigint, safe_wal_size
+      SELECT counts.*, (wal_lsn - restart_lsn)::bigint, safe_wal_size, (wal_lsn - '0/0')::bigint
       FROM (
         SELECT coalesce(sum(pg_stat_get_tuples_returned(oid)), 0),
           coalesce(sum(pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid)
                        + pg_stat_get_tuples_deleted(oid)), 0)
         FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'i')
           AND relnamespace IN (SELECT oid FROM pg_namespace WHERE NOT (nspname ^@ 'pg_' OR nspname = 'twoshape'))
-      ) AS counts LEFT JOIN pg_get_replication_slots() ON slot_name = ?
+      ) AS counts LEFT JOIN pg_get_replication_slots() ON slot_name = ?,
+        -- Only a move needs this function, which Aurora otherwise refuses.
+        LATERAL (SELECT CASE current_setting('wal_level') WHEN 'logical' THEN pg_current_wal_lsn() END) AS wal (wal_lsn)
       """;
 
   private record Sample(
@@ -36,7 +38,8 @@ final class StatisticsMonitor extends Reconciler {
       long readCount,
       long writeCount,
       @Nullable Long retainedBytes,
-      @Nullable Long remainingBytes) {}
+      @Nullable Long remainingBytes,
+      long walPosition) {}
 
   private record Result(DatabaseStatistics statistics, long nanos) {}
 
@@ -72,7 +75,8 @@ final class StatisticsMonitor extends Reconciler {
                         row.getLong(1),
                         row.getLong(2),
                         row.getObject(3, Long.class),
-                        row.getObject(4, Long.class)),
+                        row.getObject(4, Long.class),
+                        row.getLong(5)),
                 term.shard().formatSlotName(site))
             .getFirst();
     // A count falls when the statistics are reset, or a table is dropped.
@@ -95,9 +99,19 @@ final class StatisticsMonitor extends Reconciler {
                     ? null
                     : computeRate(last.writeCount() - first.writeCount(), first, last),
                 last.retainedBytes(),
-                last.remainingBytes()),
+                last.remainingBytes(),
+                computeRemainingSeconds(first, last)),
             last.nanos());
     return INTERVAL;
+  }
+
+  private static @Nullable Long computeRemainingSeconds(@Nullable Sample first, Sample last) {
+    Long remainingBytes = last.remainingBytes();
+    long bytesPerSecond =
+        first == null ? 0 : computeRate(last.walPosition() - first.walPosition(), first, last);
+    return remainingBytes == null || bytesPerSecond <= 0
+        ? null
+        : Math.max(0, remainingBytes) / bytesPerSecond;
   }
 
   private static long computeRate(long count, Sample first, Sample last) {

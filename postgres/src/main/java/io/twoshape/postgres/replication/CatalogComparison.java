@@ -36,7 +36,7 @@ final class CatalogComparison {
         .toList();
   }
 
-  private static boolean isEquivalent(
+  static boolean isEquivalent(
       @Nullable Definition left, @Nullable Definition right, SqlSession target) {
     return left != null
         && right != null

@@ -8,10 +8,6 @@ import java.util.List;
  * Caps the rate of a subscription's copy, which has no such setting, by a trigger at the standby.
  */
 record CopyThrottle(StreamEndpoint standby) {
-  /** Follows the schema's restore, in its transaction. */
-  static final String ADD_ALL_TRIGGERS =
-      "SELECT twoshape.add_copy_throttle(oid) FROM twoshape.user_relations WHERE relkind = 'r';";
-
   /** A new leader keeps the last rate until it has an order. */
   void setRate(WorkOrder order) {
     if (!order.equals(WorkOrder.NONE)) {
@@ -33,6 +29,11 @@ record CopyThrottle(StreamEndpoint standby) {
   }
 
   void dropTriggers() {
+    // The drop of a trigger that no check has seen would invalidate every table's verification.
+    standby
+        .session()
+        .execute(
+            "SELECT twoshape.check_dropped_objects() WHERE EXISTS (SELECT FROM pg_trigger WHERE tgname = 'twoshape_throttle')");
     standby.runScripts(
         """
         SELECT format('SET LOCAL lock_timeout = ''2s''; DROP TRIGGER %I ON %s', tgname, tgrelid::regclass)

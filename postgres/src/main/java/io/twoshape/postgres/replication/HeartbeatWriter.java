@@ -2,7 +2,6 @@ package io.twoshape.postgres.replication;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus;
-import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
@@ -28,9 +27,6 @@ public final class HeartbeatWriter extends Reconciler {
   /** The interval without commits. */
   private static final Duration INTERVAL_MAX = Duration.ofSeconds(1);
 
-  /** The interval while no stream carries heartbeats, which then only delete markers. */
-  private static final Duration CLEANUP_INTERVAL = Duration.ofMillis(100);
-
   /** The first check for the other site's heartbeat, and so the smallest lag that is reported. */
   private static final long POLL_MILLIS_MIN = 20;
 
@@ -49,8 +45,9 @@ public final class HeartbeatWriter extends Reconciler {
    *
    * @param millis the delay of the last heartbeat that has arrived, or the age of a missing one
    * @param refreshId the last request for fresh statuses that this measurement follows
+   * @param auditPending whether the receiver had a pending audit when that heartbeat had arrived
    */
-  public record Lag(long millis, long refreshId) {
+  public record Lag(long millis, long refreshId, boolean auditPending) {
     public boolean isPeerReachable() {
       return millis <= PEER_LAG_MILLIS_MAX;
     }
@@ -58,9 +55,12 @@ public final class HeartbeatWriter extends Reconciler {
 
   private record Heartbeat(long nanos, long refreshId) {}
 
-  private record Result(long number, long peerNumber) {}
+  /** What a site has of the other site's stream. */
+  private record Receipt(long number, boolean auditPending) {}
 
-  private record Wait(String stateVersion, long peerNumber, boolean hasCommit) {}
+  private record Result(long number, Receipt receipt) {}
+
+  private record Wait(long commitCount, long peerNumber, boolean hasCommit) {}
 
   private final Site site;
   private final BooleanSupplier isStreaming;
@@ -69,7 +69,7 @@ public final class HeartbeatWriter extends Reconciler {
   private Heartbeat lastWritten = new Heartbeat(System.nanoTime(), 0);
   private volatile long dueNanos = System.nanoTime();
   private @Nullable Lag confirmedLag;
-  private Wait lastWait = new Wait("", 0, false);
+  private Wait lastWait = new Wait(0, 0, false);
 
   /** {@code peer} returns the other site's writer. */
   public HeartbeatWriter(
@@ -111,12 +111,16 @@ public final class HeartbeatWriter extends Reconciler {
   /** An unreachable peer needs no new heartbeat for the request {@code refreshId}. */
   public synchronized Lag measureLag(long refreshId) {
     if (confirmedLag == null) {
-      return new Lag(ShardStatus.Replication.LAG_UNKNOWN, refreshId);
+      return new Lag(ShardStatus.Replication.LAG_UNKNOWN, refreshId, false);
     }
     long missingMillis =
         hasPendingHeartbeat() ? computePendingMillis() : computeMillisSince(dueNanos);
-    Lag lag = new Lag(Math.max(confirmedLag.millis(), missingMillis), confirmedLag.refreshId());
-    return lag.isPeerReachable() ? lag : new Lag(lag.millis(), refreshId);
+    Lag lag =
+        new Lag(
+            Math.max(confirmedLag.millis(), missingMillis),
+            confirmedLag.refreshId(),
+            confirmedLag.auditPending());
+    return lag.isPeerReachable() ? lag : new Lag(lag.millis(), refreshId, lag.auditPending());
   }
 
   @Override
@@ -124,22 +128,18 @@ public final class HeartbeatWriter extends Reconciler {
     boolean isPrimary = orders.epoch().primarySite() == site;
     if (!orders.epoch().replicating() || !isStreaming.getAsBoolean()) {
       forgetHeartbeats();
-      if (orders.epoch().replicating() && isPrimary) {
-        deleteMarkers();
-        return CLEANUP_INTERVAL;
-      }
       closeSessions();
       return IDLE_DELAY;
     }
     if (System.nanoTime() - dueNanos >= 0 || lastWritten.refreshId() != orders.refreshId()) {
-      writeHeartbeat(orders.refreshId());
+      writeHeartbeat(orders.refreshId(), isPrimary);
     } else if (isPrimary) {
       return awaitCommit();
     } else if (peer.get().computePendingMillis() >= POLL_MILLIS_MIN) {
       getSession(site)
           .queryRows(
-              "SELECT number FROM twoshape.heartbeats WHERE site <> ?",
-              row -> row.getLong(1),
+              "SELECT number, twoshape.has_pending_audit() FROM twoshape.heartbeats WHERE site <> ?",
+              row -> new Receipt(row.getLong(1), row.getBoolean(2)),
               site.toString())
           .forEach(peer.get()::confirmHeartbeat);
     }
@@ -153,16 +153,16 @@ public final class HeartbeatWriter extends Reconciler {
     return Duration.ofNanos(delayNanos);
   }
 
-  private void writeHeartbeat(long refreshId) {
+  private void writeHeartbeat(long refreshId, boolean isPrimary) {
     List<Result> results =
         getSession(site)
             .queryRows(
                 """
                 WITH own AS (UPDATE twoshape.heartbeats SET number = number + 1 WHERE site = ? RETURNING *)
-                SELECT own.number, peer.number
+                SELECT own.number, peer.number, twoshape.has_pending_audit()
                 FROM own JOIN twoshape.heartbeats AS peer ON peer.site <> own.site
                 """,
-                row -> new Result(row.getLong(1), row.getLong(2)),
+                row -> new Result(row.getLong(1), new Receipt(row.getLong(2), row.getBoolean(3))),
                 site.toString());
     if (results.isEmpty()) {
       throw new DatabaseException("twoshape.heartbeats lacks a row; " + MoveChecks.NEW_COPY);
@@ -172,7 +172,10 @@ public final class HeartbeatWriter extends Reconciler {
     addPendingHeartbeat(result.number(), heartbeat);
     dueNanos = heartbeat.nanos() + INTERVAL_MAX.toNanos();
     lastWritten = heartbeat;
-    peer.get().confirmHeartbeat(result.peerNumber());
+    // Only the standby's audits matter.
+    peer.get()
+        .confirmHeartbeat(
+            isPrimary ? new Receipt(result.receipt().number(), false) : result.receipt());
   }
 
   /** A wait in the server costs far less than a statement for each poll. */
@@ -184,31 +187,37 @@ public final class HeartbeatWriter extends Reconciler {
     lastWait =
         getSession(site)
             .queryRows(
-                "SELECT * FROM twoshape.await_commit(?, ?, ?, ?)",
-                row -> new Wait(row.getString(1), row.getLong(2), row.getBoolean(3)),
+                "SELECT * FROM twoshape.await_commit(?, ?, ?, ?, ?)",
+                row -> new Wait(row.getLong(1), row.getLong(2), row.getBoolean(3)),
                 site.toString(),
+                term.shard().formatSlotName(site),
                 Math.clamp(1 - computeMillisSince(dueNanos), 0, POLL_MILLIS_MAX),
-                lastWait.stateVersion(),
+                lastWait.commitCount(),
                 lastWait.peerNumber())
             .getFirst();
-    peer.get().confirmHeartbeat(lastWait.peerNumber());
+    peer.get().confirmHeartbeat(new Receipt(lastWait.peerNumber(), false));
     if (lastWait.hasCommit()) {
       dueNanos = System.nanoTime();
     }
     return Duration.ZERO;
   }
 
-  /** Records that the other site has applied this site's heartbeat {@code number}. */
-  private synchronized void confirmHeartbeat(long number) {
+  /** Records that the other site has applied one of this site's heartbeats. */
+  private synchronized void confirmHeartbeat(Receipt receipt) {
+    long number = receipt.number();
     Map.Entry<Long, Heartbeat> newest = pendingByNumber.floorEntry(number);
     if (newest == null) {
       return;
     }
     Lag previous = confirmedLag;
-    Lag lag = new Lag(computeMillisSince(newest.getValue().nanos()), newest.getValue().refreshId());
+    Lag lag =
+        new Lag(
+            computeMillisSince(newest.getValue().nanos()),
+            newest.getValue().refreshId(),
+            receipt.auditPending());
     confirmedLag = lag;
     pendingByNumber.headMap(number, true).clear();
-    if (lag.millis() > HIGH_LAG_MILLIS) {
+    if (lag.millis() > HIGH_LAG_MILLIS || lag.auditPending()) {
       dueNanos = System.nanoTime();
     }
     if (previous == null || previous.refreshId() != lag.refreshId()) {
@@ -225,21 +234,6 @@ public final class HeartbeatWriter extends Reconciler {
 
   private static long computeMillisSince(long nanos) {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
-  }
-
-  /** Clients also insert markers during a later copy, and while the standby is unreachable. */
-  private void deleteMarkers() {
-    if (DriverSchema.readControlRow(getSession(site), term.shard().formatIdentity(site))
-        .isEmpty()) {
-      return;
-    }
-    getSession(site)
-        .execute(
-            """
-            UPDATE twoshape.heartbeats SET number = number + 1
-            WHERE site = ? AND EXISTS (SELECT FROM twoshape.commit_markers WHERE site = heartbeats.site AND transaction_id > last_id)
-            """,
-            site.toString());
   }
 
   private synchronized void addPendingHeartbeat(long number, Heartbeat heartbeat) {

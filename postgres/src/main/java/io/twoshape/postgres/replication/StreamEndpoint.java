@@ -2,6 +2,7 @@ package io.twoshape.postgres.replication;
 
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.catalog.ServerVersion;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.ShardTerm;
@@ -18,6 +19,9 @@ import java.util.TreeSet;
  * @param fence the statement that makes a change fail once it is stale
  */
 record StreamEndpoint(SqlSession session, String slotName, String fence) {
+  private static final String HAS_FORCED_ROW_SECURITY =
+      "EXISTS (SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity AND relpersistence <> 't')";
+
   static StreamEndpoint createStandby(SqlSession session, ShardTerm term, Epoch epoch) {
     return new StreamEndpoint(
         session,
@@ -34,7 +38,7 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
   Optional<Long> findRetainedBytes() {
     return session
         .queryRows(
-            "SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = ? AND invalidation_reason IS NULL",
+            "SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost'",
             row -> row.getLong(1),
             slotName)
         .stream()
@@ -55,7 +59,7 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
         .filter(
             table ->
                 !publisher.session.queryBoolean(
-                    "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ ? AND invalidation_reason IS NULL)",
+                    "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ ? AND wal_status IS DISTINCT FROM 'lost')",
                     table.getValue()))
         .filter(table -> session.queryRows(waitingTables, mapper).contains(table))
         .map(
@@ -91,23 +95,37 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
   }
 
   /** The slot follows the publication, because it cannot decode WAL that is older. */
-  void createPublication(Collection<String> tables) {
-    if (hasSlot()) {
-      return;
+  void createPublicationAndSlot(Collection<String> tables) {
+    if (!hasSlot()) {
+      createPublication(tables);
+      session.execute(
+          "SELECT pg_create_logical_replication_slot(?, 'pgoutput'%s)"
+              .formatted(
+                  ServerVersion.readVersion(session).hasFailoverSlots()
+                      ? ", failover => true"
+                      : ""),
+          slotName);
     }
+  }
+
+  void createPublication(Collection<String> tables) {
     changePublication(
         """
         DROP PUBLICATION IF EXISTS twoshape, twoshape_heartbeats;
         CREATE PUBLICATION twoshape_heartbeats FOR TABLE twoshape.heartbeats; CREATE PUBLICATION twoshape FOR
         """,
         tables);
-    session.execute(
-        "SELECT pg_create_logical_replication_slot(?, 'pgoutput', failover => true)", slotName);
   }
 
   void publishTables(Collection<String> tables) {
     if (!tables.isEmpty()) {
       changePublication("ALTER PUBLICATION twoshape ADD", tables);
+    }
+  }
+
+  void unpublishTables(Collection<String> tables) {
+    if (!tables.isEmpty()) {
+      changePublication("ALTER PUBLICATION twoshape DROP", tables);
     }
   }
 
@@ -135,6 +153,20 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
                         + "ALTER SUBSCRIPTION twoshape SET (synchronous_commit = "
                         + Sql.quoteText(mode)
                         + ")"));
+  }
+
+  /** A table's owner, as whom the subscription otherwise writes, is subject to forced policies. */
+  static boolean hasForcedRowSecurity(SqlSession session) {
+    return session.queryBoolean("SELECT " + HAS_FORCED_ROW_SECURITY);
+  }
+
+  void matchSubscriptionRole() {
+    runScripts(
+        """
+        SELECT format('ALTER SUBSCRIPTION twoshape SET (run_as_owner = %%s)', (NOT subrunasowner)::text) FROM pg_subscription
+        WHERE subname = 'twoshape' AND oid IN (SELECT srsubid FROM pg_subscription_rel) AND subrunasowner <> %s
+        """
+            .formatted(HAS_FORCED_ROW_SECURITY));
   }
 
   void stopReplication() {

@@ -73,8 +73,11 @@ public final class StreamMonitor extends Reconciler {
               "SELECT twoshape.invalidate_verification(oid) FROM twoshape.user_relations WHERE relkind = 'r'");
       tryExemption(epoch, CheckExemptions::exemptAllChecks);
       throw new DatabaseException(
-          stream
-              + " keeps failing to apply a change; correct the error that this server's log shows, such as DDL that ran at one site only, or, "
+          StandbyObserver.findFailedStep(getSession(site))
+                  .orElse(
+                      stream
+                          + " keeps failing to apply a change; correct the error that this server's log shows, such as DDL that ran at one site only")
+              + ", or, "
               + MoveChecks.NEW_COPY);
     }
     if (sample.copyingTable() != null
@@ -103,6 +106,7 @@ public final class StreamMonitor extends Reconciler {
     }
   }
 
+  /** Returns empty if there is no stream, or if a promotion has stopped it. */
   private Optional<Sample> readSample() {
     return getSession(site)
         .queryRows(
@@ -113,7 +117,7 @@ public final class StreamMonitor extends Reconciler {
             FROM pg_subscription JOIN pg_stat_subscription_stats AS stats ON subid = oid, LATERAL (
               SELECT count(*) FILTER (WHERE srsubstate = 'r'), (array_agg(srrelid::regclass ORDER BY srsubstate) FILTER (WHERE srsubstate <> 'r'))[1]
               FROM pg_subscription_rel WHERE srsubid = oid HAVING count(*) > 0) AS tables (ready_count, copying_table)
-            WHERE pg_subscription.subname = 'twoshape'
+            WHERE pg_subscription.subname = 'twoshape' AND (SELECT preparation = 'NONE' FROM twoshape.control)
             """,
             row ->
                 new Sample(

@@ -6,10 +6,10 @@ import io.twoshape.core.driver.ShardStatus.Replication.State;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.check.Waivers;
+import io.twoshape.postgres.copy.CopyState;
 import io.twoshape.postgres.sql.DatabaseException;
-import io.twoshape.postgres.sql.DatabaseUrl;
-import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
@@ -17,26 +17,31 @@ import io.twoshape.postgres.term.ShardTerm;
 import io.twoshape.postgres.upgrade.MovedTable;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Creates the standby's copy and both streams, and removes the primary's end of them. Each step
+ * Creates the standby's schema and both streams, and removes the primary's end of them. Each step
  * reads its progress from the two catalogs, so any term can continue it.
  */
 public final class StreamSetup extends Reconciler {
-  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration INTERVAL = Duration.ofMillis(250);
+
+  /** Each step for a table that cannot be copied yet repeats the checks of the whole schema. */
+  private static final Duration NEW_TABLE_INTERVAL = Duration.ofSeconds(2);
 
   /** Empty for a table whose updates would fail if it were published. */
   private static final String PUBLISHABLE_COLUMNS =
       """
       SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_class JOIN pg_attribute ON attrelid = oid
-      WHERE oid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND relpersistence = 'p' AND NOT relforcerowsecurity AND pg_has_role(relowner, 'USAGE')
+      WHERE oid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND relpersistence = 'p' AND NOT (relforcerowsecurity AND row_security_active(oid)) AND pg_has_role(relowner, 'USAGE')
         AND (relreplident = 'f' OR pg_get_replica_identity_index(oid) IS NOT NULL) AND NOT EXISTS (
           SELECT FROM pg_attribute LEFT JOIN pg_index ON indexrelid = pg_get_replica_identity_index(oid)
           WHERE attrelid = oid AND attgenerated <> '' AND (relreplident = 'f' OR attnum = ANY (indkey)))
@@ -56,8 +61,9 @@ public final class StreamSetup extends Reconciler {
   public record StreamState(State state, long copiedBytes) {}
 
   private final BooleanSupplier isConverted;
-  private final Map<Site, String> connections = new EnumMap<>(Site.class);
+  private final Map<Site, SubscriptionConnection> connections = new EnumMap<>(Site.class);
   private final ConstraintRepair constraintRepair = new ConstraintRepair();
+  private final ReplayTimer replayTimer = new ReplayTimer();
   private volatile StreamState stream = new StreamState(State.CONNECTING, 0);
 
   private volatile boolean isStandbyUnusable;
@@ -75,7 +81,7 @@ public final class StreamSetup extends Reconciler {
     return stream;
   }
 
-  /** Returns whether nothing can reach the standby until the operator creates its database anew. */
+  /** Returns whether nothing can reach the standby until the operator empties it. */
   public boolean isStandbyUnusable() {
     return isStandbyUnusable;
   }
@@ -100,28 +106,38 @@ public final class StreamSetup extends Reconciler {
               "DELETE FROM twoshape.timeline USING twoshape.control WHERE epoch = ?",
               epoch.number());
       getPrimary(epoch).changeTriggers(false);
+      // A promotion can interrupt the copy of a table.
+      new CopyThrottle(getPrimary(epoch)).dropTriggers();
+      if (new TableAdaptations(getPrimary(epoch)).hasRecords()) {
+        changeTables(getPrimary(epoch), source, TableAdaptations::restoreTables);
+      }
       try {
         new CheckExemptions(getPrimary(epoch)).removeExemptions();
       } finally {
         // An exemption affects no client, so its removal may continue after the move has ended.
         stream = new StreamState(State.OFF, 0);
       }
-      getSession(source)
-          .execute(term.formatFence(epoch) + "SELECT twoshape.truncate_commit_markers()");
       restoreConstraints(source);
-      return getSession(source).queryLong("SELECT pg_relation_size('twoshape.commit_markers')") > 0
-          ? INTERVAL
-          : IDLE_DELAY;
+      return IDLE_DELAY;
     }
     DriverSchema.ControlRow standby = readControlRow(source.getOther()).orElse(null);
     if (standby != null
         && !standby.copyId().isEmpty()
         && standby.copyId().equals(control.copyId())) {
       isStandbyUnusable = false;
-      observeStream(epoch, orders.work());
-      return stream.state() == State.STREAMING && listUnsubscribedTables(epoch).isEmpty()
+      observeStream(epoch, orders.work(), control.copyId());
+      if (stream.state() != State.STREAMING) {
+        return INTERVAL;
+      }
+      return listUnsubscribedTables(epoch).isEmpty() && !replayTimer.isPending()
           ? IDLE_DELAY
-          : INTERVAL;
+          : NEW_TABLE_INTERVAL;
+    }
+    Optional<String> loss = standby == null ? Optional.empty() : findLostCommits(epoch);
+    if (loss.isPresent()) {
+      stream = new StreamState(State.DIVERGED, 0);
+      stopReplication(getPrimary(epoch), control);
+      throw new DatabaseException(loss.get() + "; " + LostCommits.REMEDY);
     }
     stream = new StreamState(State.COPYING, 0);
     isCopyFinished = false;
@@ -144,7 +160,6 @@ public final class StreamSetup extends Reconciler {
               + MoveChecks.NOT_EMPTY);
     }
     if (isConverted.getAsBoolean() && !orders.work().paused()) {
-      new CopyThrottle(getStandby(epoch)).setRate(orders.work());
       startCopy(epoch, control.scriptEpoch());
     }
     return Duration.ofMillis(200);
@@ -159,27 +174,34 @@ public final class StreamSetup extends Reconciler {
   private void startCopy(Epoch epoch, long scriptEpoch) throws InterruptedException {
     Site source = epoch.primarySite();
     StreamEndpoint primary = getPrimary(epoch);
-    // Publishing a table without a replica identity would make its updates fail.
-    List<String> blockers =
-        Waivers.readEpoch(epoch)
-            .listBlockers(
-                new MoveChecks(term.shard(), source, this::getSession).listContentBlockers());
+    List<Finding> blockers = listContentBlockers(epoch);
     if (!blockers.isEmpty()) {
-      throw new DatabaseException(blockers.getFirst());
+      throw new DatabaseException(blockers.getFirst().formatLine());
     }
     primary.changeTriggers(true);
-    UUID copyId = UUID.randomUUID();
     primary.stopReplication();
     // pin_settings() reads the defaults with which its session has started.
     primary.session().close();
     getSession(source.getOther()).close();
+    var _ = DdlLock.tryExcludingFiles(primary.session(), () -> copySchema(epoch, scriptEpoch));
+  }
+
+  private void copySchema(Epoch epoch, long scriptEpoch) throws InterruptedException {
+    Site source = epoch.primarySite();
+    StreamEndpoint primary = getPrimary(epoch);
+    UUID copyId = UUID.randomUUID();
     primary
         .session()
         .execute(
             primary.fence()
-                + "SELECT twoshape.pin_settings(), twoshape.check_dropped_origins(); UPDATE twoshape.control SET copy_id = ?, copy_failure = NULL",
+                + "SELECT twoshape.pin_settings(), twoshape.check_dropped_origins(); UPDATE twoshape.control SET copy_id = ?, copy_failure = NULL, compared_timeline = twoshape.identify_database(twoshape.get_timeline())",
             copyId);
-    primary.createPublication(primary.listTables());
+    // Publishing a table without a replica identity would make its updates fail.
+    Set<String> tables = primary.listTables();
+    adaptTables(primary, source, tables);
+    primary.createPublication(tables);
+    String followedTables =
+        primary.session().queryTexts("SELECT twoshape.read_followed_tables()").getFirst();
     String schema = SchemaDump.dumpSchema(primary.session());
     // The standby runs the scripts after scriptEpoch, so the dump must contain none of them.
     primary.session().execute(primary.fence());
@@ -191,40 +213,106 @@ public final class StreamSetup extends Reconciler {
               SELECT twoshape.pin_settings(), twoshape.run_script(?);
               UPDATE twoshape.control SET copy_id = ?, script_epoch = ?;
               SELECT twoshape.drop_constraints(ARRAY(SELECT twoshape.list_unvalidated_constraints()));
+              INSERT INTO twoshape.site_copy DEFAULT VALUES;
+              SELECT twoshape.write_followed_tables(?::jsonb);
               """
-              + CopyThrottle.ADD_ALL_TRIGGERS,
-          schema + formatSubscription(source, true),
+              + TableAdaptations.INSERT_RECORDS,
+          schema,
           copyId,
-          scriptEpoch);
+          scriptEpoch,
+          followedTables,
+          new TableAdaptations(primary).readRecords());
     }
   }
 
-  private void observeStream(Epoch epoch, WorkOrder work) throws InterruptedException {
-    Optional<Long> retained = getPrimary(epoch).findRetainedBytes();
+  private List<Finding> listContentBlockers(Epoch epoch) {
+    Waivers waivers = Waivers.readEpoch(epoch);
+    return new MoveChecks(term.shard(), epoch.primarySite(), this::getSession)
+        .listContentBlockers().stream().filter(finding -> !waivers.isWaived(finding)).toList();
+  }
+
+  private void adaptTables(StreamEndpoint endpoint, Site site, Set<String> tables) {
+    Set<String> pending =
+        Sets.intersection(new TableAdaptations(endpoint).listPendingTables(), tables);
+    if (!pending.isEmpty()) {
+      changeTables(endpoint, site, adaptations -> adaptations.adaptTables(pending));
+    }
+  }
+
+  /** A change of persistence rewrites its table. */
+  private void changeTables(StreamEndpoint endpoint, Site site, Consumer<TableAdaptations> change) {
+    runWithoutTimeout(
+        site,
+        session ->
+            change.accept(
+                new TableAdaptations(
+                    new StreamEndpoint(session, endpoint.slotName(), endpoint.fence()))));
+  }
+
+  private void observeStream(Epoch epoch, WorkOrder work, String copyId)
+      throws InterruptedException {
+    CopyState copy = CopyState.readState(getStandby(epoch).session()).orElse(null);
+    boolean loading = copy != null && copy.stage() == CopyState.Stage.LOADING;
+    // Until the rows are loaded, the copier creates and replaces the slot.
+    boolean hasSlot = loading || getPrimary(epoch).findRetainedBytes().isPresent();
     boolean reversed = !getPrimary(epoch).listSubscribedTables().isEmpty();
     Optional<String> failure =
-        retained.isEmpty() || (reversed && getStandby(epoch).findRetainedBytes().isEmpty())
+        !hasSlot || (reversed && getStandby(epoch).findRetainedBytes().isEmpty())
             ? Optional.of("a replication slot is lost")
             : getPrimary(epoch)
                 .findCopyFailure()
                 .or(() -> getStandby(epoch).findCopyFailure())
                 .or(() -> getStandby(epoch).findLostTableSlot(getPrimary(epoch)));
+    Optional<String> loss =
+        findLostCommits(epoch)
+            .or(
+                () ->
+                    hasSlot
+                        ? Optional.empty()
+                        : LostCommits.findPossibleFailure(getPrimary(epoch)));
+    failure = loss.isPresent() ? loss : failure;
     SqlSession standby = getStandby(epoch).session();
     if (failure.isPresent()) {
-      stream = new StreamState(State.COPYING, 0);
+      stream = new StreamState(loss.isPresent() ? State.DIVERGED : State.COPYING, 0);
       standby.execute(
           term.formatCommand(epoch) + "UPDATE twoshape.control SET copy_failure = ?",
           failure.get());
       getStandby(epoch).stopReplication();
       throw new DatabaseException("the copy is abandoned, because " + failure.get());
     }
-    updateConnection(epoch.primarySite().getOther(), getStandby(epoch));
+    if (copy != null) {
+      stream = new StreamState(State.COPYING, copy.copiedBytes());
+    }
+    // A table's updates fail from the moment at which DDL drops the index of its identity.
+    adaptTables(getPrimary(epoch), epoch.primarySite(), getPrimary(epoch).listPublishedTables());
+    if (loading) {
+      return;
+    }
+    CopyHandover handover = new CopyHandover(getPrimary(epoch), getStandby(epoch));
+    if (copy != null && copy.stage() == CopyState.Stage.LOADED) {
+      handover.subscribe(getSubscription(epoch.primarySite()).formatCreation());
+      getConnection(epoch.primarySite().getOther(), copyId, true).recordCreation(getStandby(epoch));
+    }
+    boolean hasTimeout = !replayTimer.isOverdue(createObserver(epoch));
+    getConnection(epoch.primarySite().getOther(), copyId, hasTimeout)
+        .updateSubscription(getStandby(epoch), getPrimary(epoch));
     if (reversed) {
-      updateConnection(epoch.primarySite(), getPrimary(epoch));
+      getConnection(epoch.primarySite(), copyId, true)
+          .updateSubscription(getPrimary(epoch), getStandby(epoch));
     }
     getPrimary(epoch).matchSynchronousCommit();
     getStandby(epoch).matchSynchronousCommit();
+    getPrimary(epoch).matchSubscriptionRole();
+    getStandby(epoch).matchSubscriptionRole();
+    adaptTables(
+        getStandby(epoch),
+        epoch.primarySite().getOther(),
+        getStandby(epoch).listSubscribedTables());
     CopyThrottle throttle = new CopyThrottle(getStandby(epoch));
+    if (copy != null) {
+      throttle.setRate(work);
+    }
+    boolean caughtUp = copy == null || handover.finishHandover();
     List<String> uncopiedTables =
         standby.queryTexts(
             "SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'");
@@ -242,6 +330,9 @@ public final class StreamSetup extends Reconciler {
       constraintRepair.suspendConstraints(getPrimary(epoch), getStandby(epoch));
       return;
     }
+    if (!caughtUp) {
+      return;
+    }
     if (!isCopyFinished) {
       throttle.dropTriggers();
       restoreConstraints(epoch.primarySite().getOther());
@@ -250,6 +341,10 @@ public final class StreamSetup extends Reconciler {
     extendReverseStream(epoch, reversed);
     new HeartbeatSubscription(getPrimary(epoch), getStandby(epoch), epoch.primarySite().getOther())
         .selectHeartbeats();
+    for (Site site : Site.values()) {
+      getSession(site)
+          .execute("SELECT twoshape.create_audit_slot(?)", term.shard().formatSlotName(site));
+    }
     try {
       // A comparison that started before a table's triggers would be repeated.
       getPrimary(epoch).changeTriggers(true);
@@ -257,8 +352,18 @@ public final class StreamSetup extends Reconciler {
     } finally {
       stream = new StreamState(State.STREAMING, 0);
     }
-    copyNewTables(epoch, work);
+    if (!listUnsubscribedTables(epoch).isEmpty()) {
+      var _ =
+          DdlLock.tryExcludingFiles(
+              getSession(epoch.primarySite()), () -> copyNewTables(epoch, work));
+    }
     MovedTable.releaseNames(standby, epoch);
+  }
+
+  private Optional<String> findLostCommits(Epoch epoch) {
+    return LostCommits.findFailure(
+            epoch.primarySite(), getPrimary(epoch).session(), getStandby(epoch).session())
+        .or(() -> getStandby(epoch).findCopyFailure().filter(LostCommits::isLoss));
   }
 
   private void restoreConstraints(Site site) {
@@ -284,11 +389,13 @@ public final class StreamSetup extends Reconciler {
     }
     if (!reversed) {
       addUnvalidatedConstraints(epoch);
-      standby.createPublication(tables);
+      new EventTriggers(getSession(epoch.primarySite()), standby.session())
+          .copyTriggers(standby.fence());
+      standby.createPublicationAndSlot(tables);
       getSession(epoch.primarySite())
           .execute(
               term.formatFence(epoch) + "SELECT twoshape.run_script(?)",
-              formatSubscription(epoch.primarySite().getOther(), false));
+              getSubscription(epoch.primarySite().getOther()).formatCreation());
       return;
     }
     standby.publishTables(unpublished);
@@ -318,8 +425,16 @@ public final class StreamSetup extends Reconciler {
   /** Starts the copy of each table that has since been created at both sites. */
   private void copyNewTables(Epoch epoch, WorkOrder work) {
     StreamEndpoint standby = getStandby(epoch);
+    Set<String> newTables = new HashSet<>(listUnsubscribedTables(epoch));
+    // A file's later statements may need a new table to be outside the stream still.
+    if (createObserver(epoch).findPendingTransaction().isPresent()) {
+      return;
+    }
+    listContentBlockers(epoch).forEach(finding -> newTables.remove(finding.object()));
+    adaptTables(getPrimary(epoch), epoch.primarySite(), newTables);
+    adaptTables(standby, epoch.primarySite().getOther(), newTables);
     Set<String> tables =
-        listUnsubscribedTables(epoch).stream()
+        newTables.stream()
             .filter(name -> isReadyForCopy(epoch.primarySite(), name))
             .collect(Collectors.toSet());
     if (!tables.isEmpty()) {
@@ -346,41 +461,32 @@ public final class StreamSetup extends Reconciler {
         && !standby.queryBoolean("SELECT EXISTS (SELECT FROM ONLY " + table + ")");
   }
 
-  /** The password or the URL may have changed since the subscription was created. */
-  private void updateConnection(Site subscriber, StreamEndpoint endpoint) {
-    String connection = formatConnection(subscriber.getOther());
-    if (!connection.equals(connections.get(subscriber))) {
-      endpoint
-          .session()
-          .execute(
-              endpoint.fence() + "SELECT twoshape.run_script(?)",
-              "ALTER SUBSCRIPTION twoshape CONNECTION " + Sql.quoteText(connection));
-      connections.put(subscriber, connection);
-    }
+  private SubscriptionConnection getConnection(Site subscriber, String copyId, boolean hasTimeout) {
+    String connection = getSubscription(subscriber.getOther()).formatConnection(hasTimeout);
+    return connections.compute(
+        subscriber,
+        (_, last) ->
+            last != null && last.isFor(connection, copyId)
+                ? last
+                : new SubscriptionConnection(connection, copyId));
   }
 
-  private String formatConnection(Site publisher) {
-    DatabaseUrl url = term.shard().getUrl(publisher);
-    return url.formatConnectionString()
-        + url.findPassword()
-            .map(password -> " " + DatabaseUrl.formatSetting("password", password))
-            .orElse("")
-        + " options='-c statement_timeout=0 -c transaction_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0 -c idle_session_timeout=0 -c row_security=off'";
+  private StandbyObserver createObserver(Epoch epoch) {
+    Site standby = epoch.primarySite().getOther();
+    return new StandbyObserver(
+        term.shard(), standby, getSession(epoch.primarySite()), getSession(standby));
   }
 
-  /** With origin = none, a change that arrived from the other site is not sent back. */
-  private String formatSubscription(Site publisher, boolean copiesRows) {
-    return "CREATE SUBSCRIPTION twoshape CONNECTION %s PUBLICATION twoshape WITH (create_slot = false, slot_name = %s, copy_data = %s, origin = none, failover = true, streaming = off);"
-        .formatted(
-            Sql.quoteText(formatConnection(publisher)),
-            Sql.quoteText(term.shard().formatSlotName(publisher)),
-            copiesRows);
+  private Subscription getSubscription(Site publisher) {
+    return new Subscription(term.shard(), publisher, this::getSession);
   }
 
   private StreamEndpoint getPrimary(Epoch epoch) {
     Site site = epoch.primarySite();
     return new StreamEndpoint(
-        getSession(site), term.shard().formatSlotName(site), term.formatFence(epoch));
+        getSession(site),
+        term.shard().formatSlotName(site),
+        term.formatFence(epoch) + "SELECT twoshape.disable_event_triggers(); ");
   }
 
   private StreamEndpoint getStandby(Epoch epoch) {

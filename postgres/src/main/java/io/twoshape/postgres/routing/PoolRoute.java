@@ -1,7 +1,10 @@
 package io.twoshape.postgres.routing;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.postgres.term.Shard;
+import io.twoshape.core.epoch.Promotions;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,48 +16,93 @@ import org.slf4j.LoggerFactory;
 final class PoolRoute {
   private static final Logger LOG = LoggerFactory.getLogger(PoolRoute.class);
 
-  private final Shard shard;
   private final String pool;
   private final Pooler pooler;
+  private final Function<Site, PoolLine> getLine;
+  private final Function<Site, Duty> getDuty;
 
-  /** The last epoch in which a site was serving. */
+  /** The last epoch in which a site was serving, or whose seal was announced. */
   private long epoch = -1;
 
   private @Nullable Site site;
+  private boolean sealed;
 
-  PoolRoute(Shard shard, Pooler pooler) {
-    this.shard = shard;
+  /** Both functions take the primary site. */
+  PoolRoute(
+      String pool, Pooler pooler, Function<Site, PoolLine> getLine, Function<Site, Duty> getDuty) {
+    this.pool = pool;
     this.pooler = pooler;
-    pool = "shard" + shard.index();
+    this.getLine = getLine;
+    this.getDuty = getDuty;
   }
 
   /**
    * Handles a database without the driver's schema: site A before its first migration, or an empty
    * one.
    */
-  synchronized void routeInitially() throws InterruptedException {
-    if (!pooler.hasPool(pool)) {
+  synchronized void routeInitially() {
+    if (!pooler.hadPool(pool)) {
       followDatabase(Site.A, 0, true);
     }
   }
 
   /** Applies what the database at {@code reporter} says of itself. */
-  synchronized void followDatabase(Site reporter, long reportedEpoch, boolean serving)
-      throws InterruptedException {
+  synchronized void followDatabase(Site reporter, long reportedEpoch, boolean serving) {
     if (reportedEpoch <= epoch) {
       return;
     }
     if (serving) {
-      if (reporter != site) {
-        pooler.routePool(pool, shard.getUrl(reporter));
+      if (site == reporter.getOther()
+          && getDuty.apply(reporter) == Duty.FRONT
+          && Promotions.computeId(reportedEpoch) > Promotions.computeId(epoch)) {
+        // Requests to a silent site would keep the pool's connections until TCP times out.
+        pooler.killPool(pool);
+      }
+      pooler.routePool(pool, getLine.apply(reporter), reportedEpoch);
+      if (reporter != site || sealed) {
         LOG.info("epoch {}: pool {} uses site {}", reportedEpoch, pool, reporter);
       }
       site = reporter;
+      sealed = false;
       epoch = reportedEpoch;
-    } else if (reporter == site) {
+    } else if (reporter == site && !sealed) {
       // The epoch stays: a former primary can already report that of the handover.
-      site = null;
-      pooler.pausePool(pool);
+      holdClients(reporter, reportedEpoch);
+    }
+  }
+
+  /** Applies the notification of a seal at {@code reporter}. */
+  synchronized void followSeal(Site reporter, long sealEpoch) {
+    if (reporter == site && sealEpoch >= epoch) {
+      epoch = sealEpoch;
+      holdClients(reporter, sealEpoch);
+    }
+  }
+
+  /** Applies a handover that any shard has announced, if this pool is paused for its seal. */
+  synchronized void followHandover(Site target, long handoverEpoch) {
+    if (sealed && site == target.getOther() && epoch == handoverEpoch - 1) {
+      followDatabase(target, handoverEpoch, true);
+    }
+  }
+
+  /**
+   * Returns whether the pool is paused. It waits up to {@code timeout} for its transactions, and
+   * does not delay an abort meanwhile.
+   */
+  boolean awaitPause(Duration timeout) throws InterruptedException {
+    return pooler.awaitPause(pool, timeout);
+  }
+
+  /** Returns the site that is known to be serving. */
+  synchronized Optional<Site> findPrimary() {
+    return Optional.ofNullable(site).filter(_ -> !sealed);
+  }
+
+  private void holdClients(Site source, long sealEpoch) {
+    sealed = true;
+    if (getDuty.apply(source) != Duty.SOURCE) {
+      pooler.pausePool(pool, sealEpoch);
     }
   }
 }

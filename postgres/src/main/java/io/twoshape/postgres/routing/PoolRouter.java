@@ -1,102 +1,128 @@
 package io.twoshape.postgres.routing;
 
+import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.postgres.catalog.DriverSchema;
-import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.promotion.SiteFence;
 import io.twoshape.postgres.sql.DatabaseUrl;
-import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a PgBouncer pointed at each shard's primary, and holds its clients during a cutover. It
- * listens to the databases themselves. A router that is late or stopped causes errors, never a
- * wrong answer, because a sealed database refuses its connections.
+ * listens to the databases themselves. A router that is late or stopped causes an abort or errors,
+ * never a wrong answer, because a sealed database refuses its connections.
  */
 public final class PoolRouter implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(PoolRouter.class);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-
-  /** A seal waits for this lock, which a router holds until it has paused its clients. */
-  private static final String LOCK_KEY = "(hashtext('twoshape'), 0)";
+  private interface TierFactory {
+    Tier createTier(PoolRouter router, Pooler pooler) throws IOException, InterruptedException;
+  }
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final Pooler pooler;
+  private final List<Runnable> closeActions = new ArrayList<>();
+
+  private PoolRouter() {}
+
+  /** Starts routing for a PgBouncer of applications, which registers as {@code name}. */
+  public static PoolRouter startAtFront(
+      List<Shard> shards, String name, PoolerAccess access, FrontOptions options)
+      throws IOException, InterruptedException {
+    for (Shard shard : shards) {
+      for (Site site : shard.listSites()) {
+        // Refuses a list of hosts now, and not inside a cutover.
+        var _ = shard.getUrl(site).getSingleAddress();
+      }
+      options.linkAddresses().keySet().forEach(site -> requireSite(shard, site));
+    }
+    return startRouter(
+        shards,
+        name,
+        access,
+        (router, pooler) ->
+            new FrontTier(
+                shards,
+                options,
+                pooler,
+                options.linkPooler().isPresent()
+                    ? router.openPooler(options.linkPooler().get())
+                    : pooler));
+  }
 
   /**
-   * Starts routing. {@code consoleUrl} is the admin console of a PgBouncer that includes {@code
-   * path}.
+   * Starts routing for a PgBouncer beside the databases of {@code site}.
+   *
+   * @param databaseHost how it reaches them, if not by the hosts of their URLs
    */
-  public PoolRouter(List<Shard> shards, DatabaseUrl consoleUrl, Path path) throws IOException {
-    for (Shard shard : shards) {
-      for (DatabaseUrl url : shard.urls().values()) {
-        // Refuses a list of hosts now, and not inside a cutover.
-        var _ = url.getSingleAddress();
-      }
-    }
-    pooler = new Pooler(consoleUrl, new PoolFile(path), shards.size());
-    for (Shard shard : shards) {
-      PoolRoute route = new PoolRoute(shard, pooler);
-      shard.listSites().forEach(site -> threads.execute(() -> watchDatabase(shard, site, route)));
-    }
+  public static PoolRouter startBesideDatabases(
+      List<Shard> shards,
+      String name,
+      PoolerAccess access,
+      Site site,
+      Optional<String> databaseHost)
+      throws IOException, InterruptedException {
+    shards.forEach(shard -> requireSite(shard, site));
+    return startRouter(
+        shards, name, access, (_, pooler) -> new DatabaseTier(site, databaseHost, pooler));
   }
 
   @Override
   public void close() {
     threads.shutdownNow();
     threads.close();
-    pooler.close();
+    closeActions.reversed().forEach(Runnable::run);
   }
 
-  private void watchDatabase(Shard shard, Site site, PoolRoute route) {
-    String lastFailure = "";
+  private static void requireSite(Shard shard, Site site) {
+    FrontOptions.require(
+        shard.listSites().contains(site), "the topology names no database at site " + site);
+    DatabaseUrl.Address _ = shard.getUrl(site).getSingleAddress();
+  }
+
+  private static PoolRouter startRouter(
+      List<Shard> shards, String name, PoolerAccess access, TierFactory factory)
+      throws IOException, InterruptedException {
+    PoolRouter router = new PoolRouter();
     try {
-      while (!threads.isShutdown()) {
-        try (SqlSession session =
-            new SqlSession(shard.getUrl(site), "twoshape router", Duration.ofSeconds(2))) {
-          followDatabase(shard, site, route, session);
-          lastFailure = "";
-        } catch (DatabaseException e) {
-          String failure = shard.locateMessage(site, e.getMessage());
-          if (!failure.equals(lastFailure) && !threads.isShutdown()) {
-            LOG.warn("{}", failure);
-          }
-          lastFailure = failure;
+      Pooler pooler = router.openPooler(access);
+      Tier tier = factory.createTier(router, pooler);
+      router.closeActions.add(tier::close);
+      pooler.warmUp();
+      Map<Integer, PoolRoute> routes = new HashMap<>();
+      shards.forEach(shard -> routes.put(shard.index(), createRoute(shard, pooler, tier)));
+      DatabaseWatcher.Context context =
+          new DatabaseWatcher.Context(
+              name,
+              pooler,
+              tier,
+              routes,
+              Maps.toMap(List.of(Site.values()), _ -> new ConnectionTimes(shards.size())));
+      for (Shard shard : shards) {
+        SiteFence fence = new SiteFence(shard);
+        for (Site site : shard.listSites()) {
+          router.threads.execute(new DatabaseWatcher(context, shard, site, fence)::repeatSessions);
         }
-        Thread.sleep(RETRY_DELAY);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      return router;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      router.close();
+      throw e;
     }
   }
 
-  private void followDatabase(Shard shard, Site site, PoolRoute route, SqlSession session)
-      throws InterruptedException {
-    session.execute("LISTEN twoshape");
-    boolean locked = false;
-    while (!threads.isShutdown()) {
-      // Any role can notify, so a notification is only a reason to read the state.
-      DriverSchema.ControlRow control =
-          DriverSchema.readControlRow(session, shard.formatIdentity(site)).orElse(null);
-      if (control != null) {
-        route.followDatabase(site, control.epoch(), control.serving());
-        if (locked != control.serving()) {
-          session.execute(
-              "SELECT pg_advisory_" + (locked ? "unlock" : "lock") + "_shared" + LOCK_KEY);
-          locked = !locked;
-        }
-      } else if (site == Site.A) {
-        route.routeInitially();
-      }
-      session.awaitNotification(POLL_INTERVAL);
-    }
+  private static PoolRoute createRoute(Shard shard, Pooler pooler, Tier tier) {
+    return new PoolRoute(
+        tier.getPoolName(shard), pooler, site -> tier.createLine(shard, site), tier::getDuty);
+  }
+
+  private Pooler openPooler(PoolerAccess access) throws IOException {
+    Pooler pooler = new Pooler(access.consoleUrl(), new PoolFile(access.file()));
+    closeActions.add(pooler::close);
+    return pooler;
   }
 }

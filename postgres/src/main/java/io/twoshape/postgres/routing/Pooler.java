@@ -3,10 +3,10 @@ package io.twoshape.postgres.routing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * (journal/pgbouncer-processes.md).
  */
 final class Pooler implements AutoCloseable {
+  /** No client uses it. See {@link #warmUp}. */
+  static final String WARM_UP_POOL = "twoshape_warm_up";
+
   private static final Logger LOG = LoggerFactory.getLogger(Pooler.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -35,27 +38,23 @@ final class Pooler implements AutoCloseable {
   /** A frozen process must not hold the others' route. */
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(1);
 
-  /** The seal ends a transaction that is still open after this time. */
-  private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(100);
-
   /** With 14 (n + 1) samples, a process beside n known ones is missed once in a million. */
   private static final int SAMPLE_COUNT_PER_PROCESS = 14;
 
   private final DatabaseUrl consoleUrl;
   private final PoolFile file;
-  private final int poolCount;
   private final Map<String, PoolTarget> targets = new ConcurrentHashMap<>();
   private final List<PoolerProcess> processes = new CopyOnWriteArrayList<>();
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean searchDue = new AtomicBoolean(true);
   private final Thread thread = Thread.ofVirtual().unstarted(this::repeatChecks);
   private boolean sharesPort;
+  private volatile String failure = "";
 
   /** Finds the processes, or throws {@link DatabaseException} if their settings are unusable. */
-  Pooler(DatabaseUrl consoleUrl, PoolFile file, int poolCount) {
+  Pooler(DatabaseUrl consoleUrl, PoolFile file) {
     this.consoleUrl = consoleUrl;
     this.file = file;
-    this.poolCount = poolCount;
     try {
       findProcesses();
     } catch (DatabaseException e) {
@@ -65,31 +64,98 @@ final class Pooler implements AutoCloseable {
     thread.start();
   }
 
-  boolean hasPool(String pool) {
-    return file.hasPool(pool);
+  DatabaseUrl getConsoleUrl() {
+    return consoleUrl;
   }
 
-  /** Points {@code pool} at {@code url}, and resumes it. A failure is logged, and retried. */
-  void routePool(String pool, DatabaseUrl url) throws InterruptedException {
-    try {
-      file.setPool(pool, url);
-    } catch (UncheckedIOException e) {
-      LOG.error("cannot write the address of pool {}: {}", pool, e.getMessage());
-    }
-    targets.put(pool, new PoolTarget(url, false, System.nanoTime()));
+  boolean hadPool(String pool) {
+    return file.hadPool(pool);
+  }
+
+  /** Pauses and resumes an unused pool, so that the first cutover loads no class. */
+  void warmUp() throws InterruptedException {
+    PoolLine line = new PoolLine(consoleUrl.getSingleAddress(), "none", Map.of());
+    // The clock supersedes the targets of another router, which has finished with this pool.
+    long epoch = System.currentTimeMillis();
+    routePool(WARM_UP_POOL, line, epoch);
     runSteps();
+    pausePool(WARM_UP_POOL, epoch + 1);
+    var _ = awaitPause(WARM_UP_POOL, STEP_TIMEOUT);
+    routePool(WARM_UP_POOL, line, epoch + 1);
+    runSteps();
+    targets.remove(WARM_UP_POOL);
+  }
+
+  /** Adds pools that never pause or switch. */
+  void addFixedPools(Map<String, PoolLine> lines) throws InterruptedException {
+    lines.forEach((pool, line) -> targets.put(pool, PoolTarget.createFixed(line)));
+    runSteps();
+  }
+
+  /** Starts to give {@code pool} its {@code line}, and to resume it. A failure is retried. */
+  void routePool(String pool, PoolLine line, long epoch) {
+    targets.put(pool, PoolTarget.createRouted(line, epoch));
+    var _ = requestSteps();
     // A process that has started since the last search would still use the closed site.
     searchDue.set(true);
   }
 
-  /** Holds the new transactions of a routed {@code pool}, and waits briefly for the open ones. */
-  void pausePool(String pool) throws InterruptedException {
-    targets.computeIfPresent(pool, (_, old) -> new PoolTarget(old.url(), true, System.nanoTime()));
-    runSteps();
-    long startNanos = System.nanoTime();
-    for (PoolerProcess process : processes) {
-      process.awaitIdlePool(pool, PAUSE_TIMEOUT.minusNanos(System.nanoTime() - startNanos));
+  /** Starts to hold the new transactions of a routed {@code pool}. */
+  void pausePool(String pool, long epoch) {
+    targets.computeIfPresent(pool, (_, old) -> old.withPause(epoch));
+    var _ = requestSteps();
+  }
+
+  /**
+   * Returns whether every process has paused {@code pool}. It then waits up to {@code timeout} for
+   * the open transactions.
+   */
+  boolean awaitPause(String pool, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + STEP_TIMEOUT.toNanos();
+    List<PoolerProcess> known = List.copyOf(processes);
+    for (PoolerProcess process : known) {
+      if (!process.awaitPause(pool, Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+        LOG.warn("a PgBouncer process has not paused pool {}", pool);
+        return false;
+      }
     }
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (PoolerProcess process : known) {
+      process.awaitIdlePool(pool, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    }
+    return !known.isEmpty() && failure.isEmpty();
+  }
+
+  /** Makes each process reconnect {@code pool} in its next step. */
+  void reconnectPool(String pool) {
+    processes.forEach(process -> process.requestReconnect(pool));
+    var _ = requestSteps();
+  }
+
+  /** Makes each process close every connection of {@code pool} in its next step. */
+  void killPool(String pool) {
+    processes.forEach(process -> process.requestKill(pool));
+  }
+
+  /** Returns the load of {@code pool} in each process. */
+  List<PoolLoad> listLoads(String pool) {
+    return processes.stream().map(process -> process.getLoad(pool)).toList();
+  }
+
+  /** Describes a queue of {@code pool} that would add to a write pause. */
+  Optional<String> findBacklog(String pool) {
+    return listLoads(pool).stream().anyMatch(PoolLoad::hasRecentBacklog)
+        ? Optional.of(
+            "clients of pool %s have queued within the last %s s; wait, reduce their load, or enlarge the pool"
+                .formatted(pool, BacklogDetector.QUIET_PERIOD.toSeconds()))
+        : Optional.empty();
+  }
+
+  /** Returns why {@code pool} cannot follow a cutover now. */
+  Optional<String> findProblem(String pool) {
+    return Optional.of(failure)
+        .filter(text -> !text.isEmpty())
+        .or(() -> processes.stream().flatMap(each -> each.findProblem(pool).stream()).findFirst());
   }
 
   @Override
@@ -99,7 +165,8 @@ final class Pooler implements AutoCloseable {
     processes.forEach(PoolerProcess::close);
   }
 
-  private void runSteps() throws InterruptedException {
+  /** Waits until each process has tried to reach the current targets. */
+  void runSteps() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + STEP_TIMEOUT.toNanos();
     for (Future<?> step : requestSteps()) {
       try {
@@ -118,25 +185,24 @@ final class Pooler implements AutoCloseable {
   private synchronized void removeLostProcesses() {
     List<PoolerProcess> lost = processes.stream().filter(PoolerProcess::isLost).toList();
     if (processes.removeAll(lost)) {
+      failure = "a process has stopped answering its console";
       lost.forEach(PoolerProcess::close);
       searchDue.set(true);
     }
   }
 
   private void repeatChecks() {
-    String lastFailure = "";
     try {
       while (true) {
         Duration delay = CHECK_INTERVAL;
         try {
           checkProcesses();
-          lastFailure = "";
-        } catch (DatabaseException | UncheckedIOException e) {
-          String failure = String.valueOf(e.getMessage());
-          if (!failure.equals(lastFailure) && !Thread.currentThread().isInterrupted()) {
-            LOG.error("PgBouncer: {}", failure);
+          failure = "";
+        } catch (DatabaseException e) {
+          if (!e.getMessage().equals(failure) && !Thread.currentThread().isInterrupted()) {
+            LOG.error("PgBouncer: {}", e.getMessage());
           }
-          lastFailure = failure;
+          failure = e.getMessage();
           delay = processes.isEmpty() ? RETRY_DELAY : CHECK_INTERVAL;
         }
         var _ = wakeUps.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS);
@@ -150,7 +216,6 @@ final class Pooler implements AutoCloseable {
     removeLostProcesses();
     try {
       findProcesses();
-      file.writeChanges();
     } catch (DatabaseException e) {
       searchDue.set(true);
       throw e;
@@ -163,20 +228,20 @@ final class Pooler implements AutoCloseable {
     boolean searching = searchDue.getAndSet(false);
     int sampleCount = 0;
     while (processes.isEmpty()
-        || processes.stream().anyMatch(this::lacksConsoles)
+        || processes.stream().anyMatch(this::lacksPauseConsole)
         || (sharesPort
             && sampleCount < (searching ? SAMPLE_COUNT_PER_PROCESS * (processes.size() + 1) : 1))) {
       if (sampleProcess()) {
         searching = true;
         sampleCount = 0;
-      } else if (++sampleCount > SAMPLE_COUNT_PER_PROCESS * processes.size() * (poolCount + 1)) {
+      } else if (++sampleCount > SAMPLE_COUNT_PER_PROCESS * processes.size() * 2) {
         throw new DatabaseException("a process accepts no further console connection");
       }
     }
   }
 
-  private boolean lacksConsoles(PoolerProcess process) {
-    return !process.isLost() && process.getSpareConsoleCount() < poolCount;
+  private boolean lacksPauseConsole(PoolerProcess process) {
+    return !process.isLost() && !process.hasPauseConsole();
   }
 
   /** Opens one connection, and returns whether it has reached a process that was unknown. */
@@ -191,11 +256,11 @@ final class Pooler implements AutoCloseable {
               .findFirst()
               .orElse(null);
       if (known == null) {
-        processes.add(new PoolerProcess(console, consoleIds, targets, wakeUps::release));
+        processes.add(new PoolerProcess(console, consoleIds, file, targets, wakeUps::release));
         LOG.info("found PgBouncer process {} at {}", processes.size(), consoleUrl);
         var _ = requestSteps();
-      } else if (lacksConsoles(known)) {
-        known.addSpareConsole(console);
+      } else if (lacksPauseConsole(known)) {
+        known.setPauseConsole(console);
       } else {
         console.close();
       }
@@ -207,11 +272,15 @@ final class Pooler implements AutoCloseable {
   }
 
   private void requireSettings(PoolerConsole console) {
-    if (!console.readSetting("server_login_retry").equals("0")) {
+    Map<String, String> settings = console.readSettings();
+    if (processes.isEmpty()) {
+      PoolerChecks.listReloadDelays(settings).forEach(delay -> LOG.warn("{}", delay));
+    }
+    if (!settings.getOrDefault("server_login_retry", "").equals("0")) {
       throw new DatabaseException(
           "set server_login_retry = 0 in PgBouncer, or one refused connection pauses a pool for that long");
     }
-    sharesPort = console.readSetting("so_reuseport").equals("1");
+    sharesPort = settings.getOrDefault("so_reuseport", "").equals("1");
     if (sharesPort && consoleUrl.host().startsWith("/")) {
       throw new DatabaseException(
           "with so_reuseport, a Unix socket reaches only one process; name the shared TCP port");

@@ -1,13 +1,21 @@
 package io.twoshape.postgres.routing;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
-import io.twoshape.postgres.sql.DatabaseException;
+import com.google.common.collect.Lists;
 import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.PipelinedSession;
+import io.twoshape.postgres.sql.QueryResult;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
 
@@ -17,17 +25,31 @@ import java.util.stream.Collectors;
  */
 final class PoolerConsole implements AutoCloseable {
   /** A row of SHOW DATABASES. */
-  record PoolState(String host, int port, String database, boolean paused) {
-    boolean leadsTo(DatabaseUrl url) {
-      return url.host().equals(host) && url.port() == port && url.database().equals(database);
+  record PoolState(String host, int port, String database, int poolSize, boolean paused) {
+    boolean leadsTo(PoolLine line) {
+      return line.address().equals(new DatabaseUrl.Address(host, port))
+          && line.database().equals(database);
     }
   }
 
-  /** A pool stays paused if its PAUSE times out. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  /** A pool's queries so far, and the time that its clients have waited for a server connection. */
+  record Totals(long queryCount, long waitMicros) {
+    static final Totals NONE = new Totals(0, 0);
+  }
 
-  /** The SQLSTATE codes with which PgBouncer refuses a command, and keeps the connection. */
-  private static final Set<String> REFUSAL_STATES = Set.of("08P01", "F0000");
+  /** One role's open server connections in one pool, and the longest wait of its queued clients. */
+  record RoleUsage(String pool, String role, int connectionCount, Duration longestWait) {}
+
+  /** The pools in which a server connection is logging in, and those in which one is in use. */
+  record Activity(Set<String> poolsWithLogin, Set<String> busyPools) {}
+
+  /** PgBouncer disconnects a console whose command crosses the end of pkt_buf, of 4,096 bytes. */
+  private static final int PACKET_BYTES_MAX = 4000;
+
+  /** The bytes of a Query message with RESUME, without the pool's name. */
+  private static final int COMMAND_BYTES = 15;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** A strong reference, without which the logger and its filter could be collected. */
   private static final Logger JDBC_LOG = Logger.getLogger("org.postgresql.jdbc.PgConnection");
@@ -61,11 +83,46 @@ final class PoolerConsole implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
+  Map<String, String> readSettings() {
+    return ImmutableMap.copyOf(
+        session.queryRows(
+            "SHOW CONFIG",
+            row -> Map.entry(row.getString(1), Strings.nullToEmpty(row.getString(2)))));
+  }
+
   String readSetting(String name) {
-    return session
-        .queryRows("SHOW CONFIG", row -> name.equals(row.getString(1)) ? row.getString(2) : "")
-        .stream()
-        .collect(Collectors.joining());
+    return readSettings().getOrDefault(name, "");
+  }
+
+  /** Returns 18 for PgBouncer 1.18.0. */
+  int readMinorVersion() {
+    return Integer.parseInt(
+        session.queryTexts("SHOW VERSION").getFirst().replaceFirst("^\\D*\\d+\\.(\\d+).*", "$1"));
+  }
+
+  Set<String> listUsers() {
+    return Set.copyOf(session.queryTexts("SHOW USERS"));
+  }
+
+  Map<String, Totals> readTotals() {
+    return ImmutableMap.copyOf(
+        session.queryRows(
+            "SHOW STATS",
+            row ->
+                Map.entry(
+                    row.getString("database"),
+                    new Totals(row.getLong("total_query_count"), row.getLong("total_wait_time")))));
+  }
+
+  List<RoleUsage> listRoleUsages() {
+    return session.queryRows(
+        "SHOW POOLS",
+        row ->
+            new RoleUsage(
+                row.getString("database"),
+                row.getString("user"),
+                row.getInt("sv_active") + row.getInt("sv_idle") + row.getInt("sv_used"),
+                Duration.ofSeconds(row.getLong("maxwait"), 1000 * row.getLong("maxwait_us"))));
   }
 
   void writeSetting(String name, String value) {
@@ -83,41 +140,78 @@ final class PoolerConsole implements AutoCloseable {
                         String.valueOf(row.getString("host")),
                         row.getInt("port"),
                         row.getString("database"),
+                        row.getInt("pool_size"),
                         row.getInt("paused") != 0))));
   }
 
-  /** Returns whether a server connection of one of {@code pools} is logging in. */
-  boolean hasLogin(Set<String> pools) {
-    return session
-        .queryRows(
+  Activity readActivity() {
+    Activity activity = new Activity(new HashSet<>(), new HashSet<>());
+    var _ =
+        session.queryRows(
             "SHOW POOLS",
-            row -> pools.contains(row.getString("database")) && row.getInt("sv_login") > 0)
-        .contains(true);
+            row -> {
+              if (row.getInt("sv_login") > 0) {
+                activity.poolsWithLogin().add(row.getString("database"));
+              }
+              if (row.getInt("sv_active") + row.getInt("sv_tested") > 0) {
+                activity.busyPools().add(row.getString("database"));
+              }
+              return true;
+            });
+    return activity;
+  }
+
+  /** Splits {@code pools} so that the commands for each part fit one packet. */
+  static List<List<String>> partitionPools(Set<String> pools) {
+    int nameBytes = pools.stream().mapToInt(String::length).max().orElse(0);
+    return Lists.partition(List.copyOf(pools), PACKET_BYTES_MAX / (COMMAND_BYTES + nameBytes));
   }
 
   /**
-   * Returns PgBouncer's error, if any. Before 1.25 a failed RELOAD returns none, and from then on
-   * one may have loaded the pools and still fail, so only {@link #readPoolStates} shows the result.
+   * Sends RELOAD, and RESUME for {@code resumedPools}, in one packet. PgBouncer then serves no
+   * client between them, so it starts no login that the pause would interrupt.
+   *
+   * <p>Returns PgBouncer's error, if any. Before 1.25 a failed RELOAD returns none, and from then
+   * on one may have loaded the pools and still fail, so only {@link #readPoolStates} shows the
+   * result.
    */
-  Optional<String> reloadConfiguration() {
-    try {
-      session.execute("RELOAD");
-      return Optional.empty();
-    } catch (DatabaseException e) {
-      if (!REFUSAL_STATES.contains(e.getSqlState())) {
-        throw e;
-      }
-      return Optional.of(e.getMessage());
+  Optional<String> reloadConfiguration(Set<String> resumedPools) {
+    return resumePools(List.of("RELOAD"), resumedPools).stream().findFirst();
+  }
+
+  /** Ignores PgBouncer's refusals, because another router may have been faster. */
+  void resumePools(Set<String> pools) {
+    var _ = resumePools(List.of(), pools);
+  }
+
+  private List<String> resumePools(List<String> firstCommands, Set<String> pools) {
+    List<String> commands = new ArrayList<>(firstCommands);
+    List<String> errors = new ArrayList<>();
+    for (List<String> part : pools.isEmpty() ? List.of(List.<String>of()) : partitionPools(pools)) {
+      part.forEach(pool -> commands.add(formatCommand("RESUME", pool)));
+      errors.addAll(session.executePipelined(commands));
+      commands.clear();
     }
+    return errors;
   }
 
-  /** Holds new transactions at once, but returns only when the open ones have ended. */
-  void pausePool(String pool) {
-    session.execute("PAUSE " + pool);
+  /** Ends every other use of this console, except {@link #close}. */
+  PipelinedSession openPipeline(Consumer<QueryResult> onResult) {
+    return new PipelinedSession(session, _ -> {}, onResult);
   }
 
-  void resumePool(String pool) {
-    session.execute("RESUME " + pool);
+  /** Closes the server connections, and discards the settings that their logins have reported. */
+  void reconnectPool(String pool) {
+    session.execute(formatCommand("RECONNECT", pool));
+  }
+
+  /** Closes the client and server connections, and pauses {@code pool} if PgBouncer has it. */
+  void killPool(String pool) {
+    var _ = session.executePipelined(List.of(formatCommand("KILL", pool)));
+  }
+
+  static String formatCommand(String command, String pool) {
+    return command + " " + Sql.quoteName(pool);
   }
 
   @Override

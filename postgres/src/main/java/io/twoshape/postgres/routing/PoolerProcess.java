@@ -1,20 +1,28 @@
 package io.twoshape.postgres.routing;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.twoshape.postgres.routing.PoolerConsole.PoolState;
 import io.twoshape.postgres.sql.DatabaseException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,42 +34,63 @@ final class PoolerProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PoolerProcess.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
-  /** A seal waits 200 ms for its routers. */
-  private static final Duration LOGIN_TIMEOUT = Duration.ofMillis(150);
+  /** The shards of a cutover open within this time, and then share one RELOAD. */
+  private static final Duration OPENING_SPREAD_MAX = Duration.ofMillis(50);
+
+  /** PgBouncer answers PAUSE only when all pools are idle, so one of them needs a poll. */
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** No router waits longer for a paused pool's transactions, or for PgBouncer to read PAUSE. */
+  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Steps run once a second. */
+  private static final Duration SILENCE_MAX = Duration.ofMillis(2500);
 
   /** Then the clients of a pool that RELOAD has not switched get errors instead of waiting. */
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(5);
 
   private final PoolerConsole console;
   private final Set<String> consoleIds;
+  private final PoolFile file;
   private final Map<String, PoolTarget> targets;
   private final Runnable onLost;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
 
-  /** PAUSE blocks its console, so each pool needs one that was opened outside the write pause. */
-  private final Queue<PoolerConsole> spareConsoles = new ConcurrentLinkedQueue<>();
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final Map<String, String> failuresByPool = new ConcurrentHashMap<>();
+  private final Set<String> pendingReconnects = ConcurrentHashMap.newKeySet();
+  private final Set<String> pendingKills = ConcurrentHashMap.newKeySet();
 
-  private final Map<String, Thread> pauseThreads = new ConcurrentHashMap<>();
-  private final Map<String, String> reportedFailures = new HashMap<>();
+  /** The last target of each pool for which this router has sent RELOAD. */
+  private final Map<String, PoolTarget> reloadedTargets = new HashMap<>();
+
+  private final Confirmations pausedPools = new Confirmations();
+  private final Confirmations idlePools = new Confirmations();
+  private final AtomicReference<@Nullable Future<?>> waitingStep = new AtomicReference<>();
+  private final LoadSampler sampler = new LoadSampler();
   private final SettingOverride connectionLimit;
   private final SettingOverride poolMinimum;
   private Optional<String> reloadError = Optional.empty();
-  private boolean reloaded;
+  private volatile String fileFailure = "";
+  private volatile long answerNanos = System.nanoTime();
   private volatile boolean lost;
+  private volatile @Nullable PauseConsole pauseConsole;
 
   /**
    * @param consoleIds what {@code console} has listed, which includes itself
    * @param targets a live view
-   * @param onLost runs when {@code console} fails
+   * @param onLost runs when a console fails
    */
   PoolerProcess(
       PoolerConsole console,
       Set<String> consoleIds,
+      PoolFile file,
       Map<String, PoolTarget> targets,
       Runnable onLost) {
     this.console = console;
     this.consoleIds = consoleIds;
+    this.file = file;
     this.targets = targets;
     this.onLost = onLost;
     connectionLimit = new SettingOverride(console, "max_db_connections", "1");
@@ -77,34 +106,70 @@ final class PoolerProcess implements AutoCloseable {
     return lost;
   }
 
-  int getSpareConsoleCount() {
-    return spareConsoles.size();
+  boolean hasPauseConsole() {
+    return pauseConsole != null;
   }
 
-  void addSpareConsole(PoolerConsole spare) {
-    spareConsoles.add(spare);
+  /** {@code second} is connected to the same process. Without it, no pool pauses. */
+  void setPauseConsole(PoolerConsole second) {
+    pauseConsole = new PauseConsole(second, wakeUps::release);
   }
 
+  PoolLoad getLoad(String pool) {
+    return sampler.getLoad(pool);
+  }
+
+  Optional<String> findProblem(String pool) {
+    if (lost || System.nanoTime() - answerNanos > SILENCE_MAX.toNanos()) {
+      return Optional.of("a process has stopped answering its console");
+    }
+    return fileFailure.isEmpty()
+        ? Optional.ofNullable(failuresByPool.get(pool))
+        : Optional.of(fileFailure);
+  }
+
+  void requestReconnect(String pool) {
+    pendingReconnects.add(pool);
+  }
+
+  void requestKill(String pool) {
+    pendingKills.add(pool);
+  }
+
+  /** Returns a step that has not started yet. The requests of many shards share one. */
   Future<?> requestStep() {
-    return thread.submit(this::tryStep);
+    FutureTask<?> step = new FutureTask<>(this::tryStep, null);
+    Future<?> waiting = waitingStep.compareAndExchange(null, step);
+    if (waiting != null) {
+      return waiting;
+    }
+    wakeUps.release();
+    thread.execute(step);
+    return step;
+  }
+
+  /** Returns whether the target of {@code pool} is a pause that takes effect in {@code timeout}. */
+  boolean awaitPause(String pool, Duration timeout) throws InterruptedException {
+    PoolTarget target = targets.get(pool);
+    return target != null && target.paused() && pausedPools.awaitTarget(pool, target, timeout);
   }
 
   /** Waits until no transaction of the paused {@code pool} is open, or for {@code timeout}. */
   void awaitIdlePool(String pool, Duration timeout) throws InterruptedException {
-    Thread pause = pauseThreads.get(pool);
-    var _ = pause == null || pause.join(timeout);
+    PoolTarget target = targets.get(pool);
+    var _ = target != null && target.paused() && idlePools.awaitTarget(pool, target, timeout);
   }
 
   @Override
   public void close() {
     thread.shutdownNow();
     thread.close();
-    pauseThreads.values().forEach(Thread::interrupt);
     console.close();
-    spareConsoles.forEach(PoolerConsole::close);
+    Optional.ofNullable(pauseConsole).ifPresent(PauseConsole::close);
   }
 
   private void tryStep() {
+    waitingStep.set(null);
     try {
       if (!lost) {
         runStep();
@@ -121,65 +186,131 @@ final class PoolerProcess implements AutoCloseable {
   }
 
   private void runStep() throws InterruptedException {
-    Map<String, PoolTarget> routed = Map.copyOf(Maps.filterValues(targets, each -> !each.paused()));
+    for (String pool : Set.copyOf(pendingKills)) {
+      console.killPool(pool);
+      pendingKills.remove(pool);
+    }
     Map<String, PoolState> states = console.readPoolStates();
-    // The first RELOAD also ends the overrides of a router that was killed.
-    if (!reloaded || hasWrongAddress(routed, states)) {
-      reloadError = console.reloadConfiguration();
-      reloaded = true;
-      states = console.readPoolStates();
-    }
-    for (Map.Entry<String, PoolTarget> entry : routed.entrySet()) {
-      resumePool(entry.getKey(), entry.getValue(), Optional.ofNullable(states.get(entry.getKey())));
-    }
-
-    if (targets.values().stream().anyMatch(PoolTarget::paused)) {
-      // PgBouncer would start a login for this minimum in a paused pool, and end it at once.
-      poolMinimum.applyValue();
-      pausePools(states);
+    var _ = Optional.ofNullable(pauseConsole).flatMap(PauseConsole::findRefusal);
+    answerNanos = System.nanoTime();
+    awaitOtherOpenings(states);
+    // Another router writes the file before its commands, so this order reveals that it is ahead.
+    Map<String, PoolTarget> current = storeTargets();
+    Map<String, PoolTarget> routed = Map.copyOf(Maps.filterValues(current, each -> !each.paused()));
+    Map<String, PoolTarget> held = new HashMap<>(Maps.filterValues(current, PoolTarget::paused));
+    if (Maps.filterEntries(routed, entry -> needsReload(entry, states)).isEmpty()) {
+      resumePools(routed, states);
     } else {
+      resumePools(routed, reloadPools(routed, states));
+    }
+
+    if (held.isEmpty()) {
       poolMinimum.restoreValue();
-    }
-  }
-
-  private static boolean hasWrongAddress(
-      Map<String, PoolTarget> routed, Map<String, PoolState> states) {
-    return routed.entrySet().stream()
-        .anyMatch(
-            entry -> {
-              PoolState state = states.get(entry.getKey());
-              return state == null || !state.leadsTo(entry.getValue().url());
-            });
-  }
-
-  private void resumePool(String pool, PoolTarget target, Optional<PoolState> state) {
-    boolean switched = state.filter(each -> each.leadsTo(target.url())).isPresent();
-    if (state.filter(PoolState::paused).isPresent()
-        && (switched || System.nanoTime() - target.sinceNanos() > SWITCH_TIMEOUT.toNanos())) {
-      console.resumePool(pool);
-      // After an aborted seal, PAUSE may still wait for a transaction.
-      Optional.ofNullable(pauseThreads.remove(pool)).ifPresent(Thread::interrupt);
-    }
-
-    if (switched) {
-      if (reportedFailures.remove(pool) != null) {
-        LOG.info("pool {} now leads to {}", pool, target.url());
+      connectionLimit.restoreValue();
+      for (String pool : Set.copyOf(Sets.intersection(pendingReconnects, states.keySet()))) {
+        console.reconnectPool(pool);
+        pendingReconnects.remove(pool);
       }
-      return;
+      sampler.sampleIfDue(console, states);
+    } else {
+      pausePools(held, states);
     }
+  }
+
+  /** Before 1.24, a RELOAD with TLS interrupts the logins of the pools that have resumed. */
+  private void awaitOtherOpenings(Map<String, PoolState> states) throws InterruptedException {
+    while (targets.values().stream().anyMatch(PoolTarget::paused)
+        && listOpenedTargets(states).values().stream()
+            .mapToLong(target -> System.nanoTime() - target.sinceNanos())
+            .max()
+            .stream()
+            .anyMatch(ageNanos -> ageNanos < OPENING_SPREAD_MAX.toNanos())) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private Map<String, PoolTarget> listOpenedTargets(Map<String, PoolState> states) {
+    return Maps.filterEntries(
+        targets, entry -> !entry.getValue().paused() && isPaused(states, entry.getKey()));
+  }
+
+  private Map<String, PoolTarget> storeTargets() {
+    Map<String, PoolTarget> requested = Map.copyOf(targets);
+    try {
+      Map<String, PoolTarget> current = file.mergeTargets(requested);
+      fileFailure = "";
+      return current;
+    } catch (UncheckedIOException e) {
+      String failure = "the router cannot write its file: " + e.getMessage();
+      if (!failure.equals(fileFailure)) {
+        LOG.error("{}", failure);
+      }
+      fileFailure = failure;
+      return requested;
+    }
+  }
+
+  /** The first RELOAD and each after a pause also end the overrides of a router that was killed. */
+  private boolean needsReload(Map.Entry<String, PoolTarget> entry, Map<String, PoolState> states) {
+    return !leadsTo(states, entry.getKey(), entry.getValue())
+        || isPaused(states, entry.getKey())
+        || (!reloadedTargets.containsKey(entry.getKey())
+            && !(entry.getValue().isFixed()
+                && file.hadLine(entry.getKey(), entry.getValue().line())));
+  }
+
+  /** Returns the new states. A pool resumes with its first RELOAD, unless that fails. */
+  private Map<String, PoolState> reloadPools(
+      Map<String, PoolTarget> routed, Map<String, PoolState> states) throws InterruptedException {
+    Set<String> resumedPools =
+        Set.copyOf(
+            Sets.filter(
+                routed.keySet(),
+                pool ->
+                    fileFailure.isEmpty()
+                        && isPaused(states, pool)
+                        && !Objects.equals(routed.get(pool), reloadedTargets.get(pool))));
+    reloadError = console.reloadConfiguration(resumedPools);
+    reloadedTargets.putAll(routed);
+    Map<String, PoolState> newStates = console.readPoolStates();
+    Set<String> failedPools =
+        Sets.filter(
+            resumedPools,
+            pool -> !leadsTo(newStates, pool, Objects.requireNonNull(routed.get(pool))));
+    return failedPools.isEmpty() ? newStates : sendPauses(failedPools);
+  }
+
+  private void resumePools(Map<String, PoolTarget> routed, Map<String, PoolState> states) {
+    Set<String> duePools = new HashSet<>();
+    routed.forEach(
+        (pool, target) -> {
+          boolean switched = leadsTo(states, pool, target);
+          if (isPaused(states, pool) && (switched || target.isOlderThan(SWITCH_TIMEOUT))) {
+            duePools.add(pool);
+          }
+          if (!switched) {
+            reportWrongAddress(pool, target, states.get(pool));
+          } else if (failuresByPool.remove(pool) != null) {
+            LOG.info("pool {} now leads to {}", pool, target.line());
+          }
+        });
+    console.resumePools(duePools);
+  }
+
+  private void reportWrongAddress(String pool, PoolTarget target, @Nullable PoolState state) {
     String failure =
-        state.isEmpty()
+        state == null
             ? "PgBouncer has no database %s; its [databases] section must include this command's file"
                 .formatted(pool)
             : "pool %s still leads to %s:%s/%s instead of %s (%s); correct the error in PgBouncer's log"
                 .formatted(
                     pool,
-                    state.get().host(),
-                    state.get().port(),
-                    state.get().database(),
-                    target.url(),
+                    state.host(),
+                    state.port(),
+                    state.database(),
+                    target.line(),
                     reloadError.orElse("RELOAD had no effect"));
-    if (!failure.equals(reportedFailures.put(pool, failure))) {
+    if (!failure.equals(failuresByPool.put(pool, failure))) {
       LOG.error("{}", failure);
     }
   }
@@ -188,58 +319,90 @@ final class PoolerProcess implements AutoCloseable {
    * PAUSE ends a login in progress, which PgBouncer records as a failure. After RESUME it would
    * refuse every query until a login succeeds. So no login may start, and the running ones finish.
    */
-  private void pausePools(Map<String, PoolState> states) throws InterruptedException {
-    Set<String> pools = listUnpausedPools(states);
-    if (pools.isEmpty()) {
-      return;
+  private void pausePools(Map<String, PoolTarget> held, Map<String, PoolState> states)
+      throws InterruptedException {
+    boolean holdsClients = !held.keySet().equals(Set.of(Pooler.WARM_UP_POOL));
+    held.keySet().retainAll(states.keySet());
+    Set<String> runningPools = new HashSet<>(held.keySet());
+    runningPools.removeIf(
+        pool -> isPaused(states, pool) && pausedPools.hasTarget(pool, held.get(pool)));
+    if (holdsClients) {
+      Map<String, String> settings = console.readSettings();
+      // PgBouncer would start a login for this minimum in a paused pool, and end it at once.
+      poolMinimum.applyValue(settings);
+      if (!runningPools.isEmpty()) {
+        connectionLimit.applyValue(settings);
+      }
     }
-    connectionLimit.applyValue();
+    while (true) {
+      wakeUps.drainPermits();
+      PoolerConsole.Activity activity = console.readActivity();
+      Set<String> readyPools = Set.copyOf(Sets.difference(runningPools, activity.poolsWithLogin()));
+      Set<String> unfinishedPools = Set.copyOf(Sets.union(runningPools, activity.busyPools()));
+      idlePools.addTargets(Maps.filterKeys(held, pool -> !unfinishedPools.contains(pool)));
+      if (!readyPools.isEmpty()) {
+        Map<String, PoolState> newStates = sendPauses(readyPools);
+        held.keySet().removeIf(pool -> readyPools.contains(pool) && !isPaused(newStates, pool));
+        pausedPools.addTargets(Maps.filterKeys(held, readyPools::contains));
+        runningPools.removeAll(readyPools);
+        continue;
+      }
+      if (runningPools.isEmpty()) {
+        connectionLimit.restoreValue();
+        held.entrySet()
+            .removeIf(
+                entry ->
+                    !unfinishedPools.contains(entry.getKey())
+                        || entry.getValue().isOlderThan(PAUSE_TIMEOUT));
+      }
+      // The next step has newer targets, and keeps the limit if it still needs it.
+      if (held.isEmpty() || waitingStep.get() != null) {
+        return;
+      }
+      Duration delay = runningPools.isEmpty() ? IDLE_POLL_INTERVAL : POLL_INTERVAL;
+      var _ = wakeUps.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Returns the states once PgBouncer has read each PAUSE, which could else follow a RESUME. */
+  private Map<String, PoolState> sendPauses(Set<String> pools) throws InterruptedException {
+    PauseConsole second = pauseConsole;
+    Map<String, PoolState> states = Map.of();
+    if (second == null) {
+      // The next step pauses them.
+      return states;
+    }
+    for (List<String> part : PoolerConsole.partitionPools(pools)) {
+      second.sendPauses(part);
+      states = awaitPauses(second, part);
+    }
+    return states;
+  }
+
+  /** The timeout ends the wait for a pool that another router has already resumed. */
+  private Map<String, PoolState> awaitPauses(PauseConsole second, List<String> pools)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
-    while (console.hasLogin(pools) && System.nanoTime() - startNanos < LOGIN_TIMEOUT.toNanos()) {
+    while (true) {
+      Map<String, PoolState> states = console.readPoolStates();
+      Optional<String> refusal = second.findRefusal();
+      refusal.ifPresent(message -> LOG.warn("PgBouncer has refused PAUSE: {}", message));
+      if (refusal.isPresent()
+          || pools.stream().allMatch(pool -> isPaused(states, pool))
+          || System.nanoTime() - startNanos > PAUSE_TIMEOUT.toNanos()) {
+        return states;
+      }
       Thread.sleep(POLL_INTERVAL);
-      pools = listUnpausedPools(states);
     }
-    pools.forEach(this::startPause);
-    // A PAUSE that PgBouncer has not read yet could follow the next step's RESUME.
-    while (hasPendingPause(pools)) {
-      Thread.sleep(POLL_INTERVAL);
-    }
-    connectionLimit.restoreValue();
   }
 
-  private Set<String> listUnpausedPools(Map<String, PoolState> states) {
-    Set<String> runningPools = Maps.filterValues(states, state -> !state.paused()).keySet();
-    return Set.copyOf(
-        Maps.filterEntries(
-                targets,
-                entry -> entry.getValue().paused() && runningPools.contains(entry.getKey()))
-            .keySet());
+  private static boolean isPaused(Map<String, PoolState> states, String pool) {
+    PoolState state = states.get(pool);
+    return state != null && state.paused();
   }
 
-  private boolean hasPendingPause(Set<String> pools) {
-    return Maps.filterValues(console.readPoolStates(), state -> !state.paused()).keySet().stream()
-        .filter(pools::contains)
-        .map(pauseThreads::get)
-        .anyMatch(pause -> pause != null && pause.isAlive());
-  }
-
-  /** Without a spare console, the next step pauses {@code pool}. */
-  private void startPause(String pool) {
-    PoolerConsole spare = spareConsoles.poll();
-    if (spare == null) {
-      return;
-    }
-    pauseThreads.put(
-        pool,
-        Thread.startVirtualThread(
-            () -> {
-              try {
-                spare.pausePool(pool);
-                spareConsoles.add(spare);
-              } catch (DatabaseException e) {
-                spare.close();
-                LOG.warn("pool {} did not become idle: {}", pool, e.getMessage());
-              }
-            }));
+  private static boolean leadsTo(Map<String, PoolState> states, String pool, PoolTarget target) {
+    PoolState state = states.get(pool);
+    return state != null && state.leadsTo(target.line());
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.routing;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary value of one setting in one PgBouncer process. A successful RELOAD also ends it. */
@@ -15,8 +16,9 @@ final class SettingOverride {
     this.value = value;
   }
 
-  void applyValue() {
-    String currentValue = console.readSetting(name);
+  /** {@code settings} are the process's current ones. */
+  void applyValue(Map<String, String> settings) {
+    String currentValue = settings.getOrDefault(name, value);
     if (!currentValue.equals(value)) {
       originalValue = currentValue;
       console.writeSetting(name, value);

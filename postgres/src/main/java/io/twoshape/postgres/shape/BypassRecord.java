@@ -15,12 +15,11 @@ public record BypassRecord(ShapeLayout layout) {
   public String formatRecording(boolean restartsScan) {
     return layout.listTranslations().isEmpty()
         ? ""
-        : "SELECT twoshape.run_script(CASE WHEN twoshape.record_bypass(%s, %s) AND %s THEN %s ELSE '' END);\n"
+        : "SELECT twoshape.run_script(%s) WHERE twoshape.record_bypass(%s, %s);\n"
             .formatted(
+                Sql.quoteText(restartsScan ? ShapeRepairs.RESTART_SCAN : ""),
                 layout.table().id(),
-                new ConversionChecks(layout).formatTriggerFunctionId(),
-                restartsScan,
-                Sql.quoteText(ShapeRepairs.RESTART_SCAN));
+                new ConversionChecks(layout).formatTriggerFunctionId());
   }
 
   /**

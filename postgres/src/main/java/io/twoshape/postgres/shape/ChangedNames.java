@@ -1,7 +1,6 @@
 package io.twoshape.postgres.shape;
 
 import io.twoshape.plan.operation.Direction;
-import io.twoshape.plan.operation.PlanOperation;
 import java.util.Collections;
 import java.util.Set;
 
@@ -11,7 +10,8 @@ public record ChangedNames(Set<String> sources, Set<String> targets, boolean has
     return new ChangedNames(
         Set.copyOf(layout.listColumnNames(Direction.UP)),
         Set.copyOf(layout.listColumnNames(Direction.DOWN)),
-        layout.plan().operations().stream().anyMatch(PlanOperation::sharesCell));
+        layout.plan().operations().stream().anyMatch(layout::sharesColumn)
+            || layout.findNewTableName().isPresent());
   }
 
   /** Returns whether a statement can be valid in both shapes, with different meanings. */

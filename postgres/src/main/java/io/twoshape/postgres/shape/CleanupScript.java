@@ -32,12 +32,11 @@ public record CleanupScript(SqlSession session, Table table) {
         .map(
             name ->
                 new Script(
-                    TableLock.formatLock(name, quoteViewName()),
+                    new TableLock.Target(name, quoteViewName()),
                     "SELECT twoshape.clean_up_table(%s);\n".formatted(Sql.quoteText(name))
                         + moved.map(MovedTable::formatRestoration).orElse("")))
         .orElse(
             new Script(
-                "",
                 "SELECT twoshape.drop_empty_schema(%s);\n"
                     .formatted(Sql.quoteText(getViewSchema()))));
   }
@@ -53,12 +52,17 @@ public record CleanupScript(SqlSession session, Table table) {
     List<Finding> findings = new ArrayList<>();
     List<String> droppedNames = session.queryTexts(DROPPED_NAMES, name);
     if (!droppedNames.isEmpty()) {
-      schemas.add(getViewSchema());
+      String viewSchema =
+          session
+              .queryTexts(
+                  "SELECT twoshape.read_contract_record(?::regclass) ->> 'view_schema'", name)
+              .getFirst();
+      schemas.add(viewSchema);
       findings.addAll(
           Finding.queryFindings(
               session,
               Sql.loadScript("dependents"),
-              getViewSchema(),
+              viewSchema,
               ShapeLayout.getUnqualifiedName(table),
               name,
               droppedNames));
@@ -73,9 +77,10 @@ public record CleanupScript(SqlSession session, Table table) {
     return Optional.ofNullable(
             session
                 .queryTexts(
-                    "SELECT twoshape.find_contracted_table(?, ?)",
+                    "SELECT coalesce(twoshape.find_contracted_table(?, ?), twoshape.find_viewless_table(?))",
                     getViewSchema(),
-                    ShapeLayout.getUnqualifiedName(table))
+                    ShapeLayout.getUnqualifiedName(table),
+                    ShapeLayout.formatFunctionSchema(table))
                 .getFirst())
         .or(() -> MovedTable.findTableName(session, table));
   }

@@ -63,6 +63,11 @@ public record ConversionChecks(ShapeLayout layout) {
     }
   }
 
+  public boolean isConverted(SqlSession session) {
+    return !layout.needsConversion()
+        || session.queryBoolean("SELECT " + formatUnconvertedReason() + " IS NULL");
+  }
+
   String formatDualShapeCheck() {
     return formatCheck(formatUnconvertedReason());
   }
@@ -90,16 +95,43 @@ public record ConversionChecks(ShapeLayout layout) {
   }
 
   private String formatContractReasons() {
-    return "twoshape.find_disabled_trigger(%1$s), (SELECT 'a new partition is not converted yet' FROM twoshape.list_new_partitions(%1$s) LIMIT 1), (SELECT 'the table''s trigger was altered, so its rows will be scanned again' WHERE twoshape.has_altered_trigger(%3$s)), %2$s"
+    return "twoshape.find_disabled_trigger(%1$s), (SELECT 'a new partition is not converted yet' FROM twoshape.list_new_partitions(%1$s) LIMIT 1), (SELECT 'the table''s trigger was altered, so its rows will be scanned again' WHERE twoshape.has_altered_trigger(%3$s)), %4$s, %2$s"
         .formatted(
-            layout.stored().formatId(), formatUnconvertedReason(), formatTriggerFunctionId());
+            layout.stored().formatId(),
+            formatUnconvertedReason(),
+            formatTriggerFunctionId(),
+            formatSubscriptionReason());
+  }
+
+  private String formatSubscriptionReason() {
+    return "(SELECT 'a subscription writes the table without firing its trigger' WHERE EXISTS (%s))"
+        .formatted(
+            Sql.loadScript("subscriptions").replace("?::regclass", layout.stored().formatId()));
   }
 
   private String formatUnconvertedReason() {
     return """
         CASE WHEN NOT EXISTS (SELECT FROM twoshape.progress WHERE attempt = %s AND is_scanned) OR EXISTS (SELECT FROM twoshape.queue WHERE %s)
-        THEN 'some rows are not converted; correct those that ''migrate rows --failed'' lists' END
+        THEN %s END
         """
-        .formatted(layout.migration().attempt(), layout.formatUnconvertedEntryCondition());
+        .formatted(
+            layout.migration().attempt(),
+            layout.formatUnconvertedEntryCondition() + formatReplacedKeyCondition(),
+            Sql.quoteText(
+                layout
+                    .plan()
+                    .locateMessage(
+                        "some rows are not converted; correct those that 'migrate rows --failed' lists")));
+  }
+
+  /** An entry under a replaced key matches no row, until {@link ShapeRepairs} restarts the scan. */
+  private String formatReplacedKeyCondition() {
+    return layout.stored().hasUnrecordedKey()
+        ? " OR queue.attempt = %s AND %s AND NOT %s"
+            .formatted(
+                layout.migration().attempt(),
+                layout.formatQueueFilter(),
+                layout.stored().formatEntryFilter())
+        : "";
   }
 }

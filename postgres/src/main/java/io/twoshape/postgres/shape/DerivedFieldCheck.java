@@ -24,8 +24,10 @@ record DerivedFieldCheck(ShapeLayout layout, Translation translation) {
       return "";
     }
     return """
-        IF NOT source_changed AND OLD.%s = %s AND NOT %s AND NOT %s AND NOT (has_outdated_stamp AND %s) THEN
-          RAISE USING MESSAGE = %s, ERRCODE = 'check_violation';
+        IF NOT source_changed AND OLD.%s = %s AND NOT %s THEN
+          IF NOT %s AND NOT (has_outdated_stamp AND %s) THEN
+            RAISE USING MESSAGE = %s, ERRCODE = 'check_violation';
+          END IF;
         END IF;
         """
         .formatted(

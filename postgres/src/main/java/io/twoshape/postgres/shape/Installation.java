@@ -49,6 +49,10 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
     return mode != TriggerFunction.Mode.RECORD_FAILURES;
   }
 
+  boolean usesView(Table table) {
+    return !viewSchema.equals(ShapeLayout.formatFunctionSchema(table));
+  }
+
   boolean isFenced() {
     return tableHash.startsWith(FENCED);
   }

@@ -4,14 +4,17 @@ import com.google.common.collect.Streams;
 import io.twoshape.core.schema.ColumnType;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.plan.operation.AddColumn;
+import io.twoshape.plan.operation.ChangeType;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.DropColumn;
 import io.twoshape.plan.operation.MergeColumns;
 import io.twoshape.plan.operation.RenameColumn;
 import io.twoshape.plan.operation.SplitAtSeparator;
 import io.twoshape.plan.operation.SplitColumn;
+import io.twoshape.plan.operation.SqlOperation;
 import io.twoshape.plan.operation.SqlTransform;
 import io.twoshape.plan.operation.Transform;
+import io.twoshape.plan.operation.WidenInteger;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
 import java.util.ArrayList;
@@ -33,7 +36,8 @@ final class OperationToSql {
         translation.operation().getInputNames(direction).stream().map(Sql::quoteName).toList();
     int outputCount = translation.getOutputs(direction).size();
     boolean up = direction == Direction.UP;
-    if (!(translation.operation() instanceof SqlTransform)) {
+    if (!(translation.operation() instanceof SqlOperation
+        || translation.operation().sharesCell())) {
       translation.sources().forEach(column -> getPlanType(translation, column));
     }
     return switch (translation.operation()) {
@@ -61,7 +65,11 @@ final class OperationToSql {
               .map(sql -> "(" + sql.asText() + "\n)")
               .toList();
       case Transform transform -> compileCel(translation, transform, direction, _ -> {});
-      case AddColumn _, DropColumn _, RenameColumn _ ->
+      // It is empty if TypeChange generates the conversion.
+      case ChangeType change ->
+          change.findExpression(direction).stream().map(sql -> "(" + sql + "\n)").toList();
+      case RenameColumn _, WidenInteger _ -> inputs;
+      case AddColumn _, DropColumn _, SqlOperation _ ->
           throw new IllegalArgumentException(
               "operation " + translation.index() + " translates nothing");
     };

@@ -1,7 +1,10 @@
 package io.twoshape.postgres.shape;
 
 import com.google.common.base.Utf8;
+import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
 import io.twoshape.plan.operation.Direction;
+import io.twoshape.plan.operation.RenameTable;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.sql.Sql;
@@ -9,13 +12,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
  * Takes the old shape's names from the columns that the plan reads, so that no statement can name
  * them. Disabling the old shape does that reversibly, and contract for good.
  */
-record RetiredColumns(ShapeLayout layout) {
+public record RetiredColumns(ShapeLayout layout) {
   static final String PREFIX = ShapeLayout.COLUMN_PREFIX + "retired_";
 
   private static final String INSERT_TRIGGER = TableTriggers.FIRST_PREFIX + "retired_insert";
@@ -23,11 +27,25 @@ record RetiredColumns(ShapeLayout layout) {
   private static final String CLEARING_TRIGGER = TableTriggers.LAST_PREFIX + "retired_clearing";
   private static final String REFUSAL = "twoshape.refuse_old_shape_write";
 
+  /** Returns why the old shape of {@code table} cannot be disabled before contract. */
+  public static Optional<String> findDisableBlocker(Table table) {
+    if (table.migration() == null) {
+      return Optional.empty();
+    }
+    Plan plan = ShapeLayout.restorePlan(table);
+    if (DependentReplacement.needsFinalNames(plan)) {
+      return Optional.of(
+          "the triggers and functions in replace_dependents need the old columns until contract");
+    }
+    return plan.findOperation(RenameTable.class)
+        .map(_ -> "with rename_table, the old name stays until contract");
+  }
+
   /** A name that would be too long is replaced by its index among the plan's sources. */
   String formatRetiredName(String sourceName) {
     return Utf8.encodedLength(PREFIX + sourceName) <= ShapeLayout.NAME_LENGTH_MAX
         ? PREFIX + sourceName
-        : PREFIX + "_" + layout.listColumnNames(Direction.UP).indexOf(sourceName);
+        : PREFIX + "_" + layout.listSourceNames().indexOf(sourceName);
   }
 
   /** Returns the name under which the table stores a column of the old shape now. */
@@ -42,6 +60,15 @@ record RetiredColumns(ShapeLayout layout) {
     for (String name : layout.listColumnNames(Direction.UP)) {
       names.put(getStoredName(name), shouldRetire ? formatRetiredName(name) : name);
     }
+    return names;
+  }
+
+  /** As {@link #mapNames}, for contract, which also retires the widened columns. */
+  Map<String, String> mapContractedNames() {
+    Map<String, String> names = new LinkedHashMap<>();
+    layout
+        .listSourceNames()
+        .forEach(name -> names.put(getStoredName(name), formatRetiredName(name)));
     return names;
   }
 
@@ -72,7 +99,8 @@ record RetiredColumns(ShapeLayout layout) {
    * The table's triggers must then be generated again, from {@link #projectLayout}.
    */
   String formatSwitch() {
-    String renames = formatRenames(layout.stored(), mapNames(layout.table().isOldShapeDisabled()));
+    String renames =
+        formatRenames(layout.stored().quoteName(), mapNames(layout.table().isOldShapeDisabled()));
     if (renames.isEmpty() || !needsGuards()) {
       return renames.isEmpty() ? "" : formatGuardRemoval() + renames;
     }
@@ -86,21 +114,28 @@ record RetiredColumns(ShapeLayout layout) {
             .formatRowTrigger(
                 INSERT_TRIGGER,
                 "INSERT",
-                "coalesce(NEW.%s, '') = ''".formatted(RowStamp.COLUMN.quoteName()),
+                "coalesce(NEW.%s, '') = '' AND %s"
+                    .formatted(
+                        RowStamp.COLUMN.quoteName(),
+                        layout.usesView()
+                            ? "true"
+                            : TableWrites.formatSuppliedCondition(layout.listWrittenSources())),
                 REFUSAL)
-        + formatUpdateGuard()
+        // The action of a foreign key must still reach its old column, and is translated.
+        + formatUpdateGuard(layout.listWrittenSources(), "pg_trigger_depth() = 0")
         + renames;
   }
 
   /** A client that saves back what it has read can change a retired column without naming it. */
-  String formatUpdateGuard() {
-    List<CatalogColumn> replaced = layout.listReplacedColumns();
-    return new TableTriggers(layout)
-        .formatRowTrigger(
-            UPDATE_TRIGGER,
-            "UPDATE OF " + Sql.formatList(replaced, CatalogColumn::quoteName),
-            TranslationFunctions.formatDifference(replaced, "NEW", "OLD"),
-            REFUSAL);
+  String formatUpdateGuard(List<CatalogColumn> replaced, String condition) {
+    return replaced.isEmpty()
+        ? ""
+        : new TableTriggers(layout)
+            .formatRowTrigger(
+                UPDATE_TRIGGER,
+                "UPDATE OF " + Sql.formatList(replaced, CatalogColumn::quoteName),
+                TranslationFunctions.formatDifference(replaced, "NEW", "OLD") + " AND " + condition,
+                REFUSAL);
   }
 
   /**
@@ -125,7 +160,7 @@ record RetiredColumns(ShapeLayout layout) {
     if (watched.isEmpty()) {
       return insertGuard;
     }
-    Map<String, String> names = mapNames(true);
+    Map<String, String> names = mapContractedNames();
     return insertGuard
         + triggers.formatRowTrigger(
             CLEARING_TRIGGER,
@@ -144,16 +179,14 @@ record RetiredColumns(ShapeLayout layout) {
   }
 
   /** No new name may be the stored name of another column. */
-  static String formatRenames(CatalogTable table, Map<String, String> namesByStoredName) {
+  static String formatRenames(String table, Map<String, String> namesByStoredName) {
     return namesByStoredName.entrySet().stream()
         .filter(names -> !names.getKey().equals(names.getValue()))
         .map(
             names ->
                 "ALTER TABLE %s RENAME %s TO %s;\n"
                     .formatted(
-                        table.quoteName(),
-                        Sql.quoteName(names.getKey()),
-                        Sql.quoteName(names.getValue())))
+                        table, Sql.quoteName(names.getKey()), Sql.quoteName(names.getValue())))
         .collect(Collectors.joining());
   }
 

@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
  * of each translation's sources, of its targets, and of the added columns. Each follows a label
  * that identifies its columns, because an amendment can change some of them.
  *
- * <p>The view hides the stamp. A client that saves back what it read from the table assigns it,
- * even one that saves only the differing columns, because the stamp differs whenever they do.
+ * <p>A view hides the stamp. A client that saves back what it read from the table assigns it, even
+ * one that saves only the differing columns, because the stamp differs whenever they do.
  */
 public record RowStamp(ShapeLayout layout) {
   /** It is empty in a row that no trigger has stamped, and null in one from a staging table. */
@@ -48,7 +48,7 @@ public record RowStamp(ShapeLayout layout) {
   }
 
   /** Returns an expression for the stamp of the values in row {@code alias}. */
-  String formatValue(String alias) {
+  public String formatValue(String alias) {
     return listGroups().stream()
         .map(
             group ->
@@ -79,13 +79,23 @@ public record RowStamp(ShapeLayout layout) {
             formatComparison(describeTargets(translation), alias, "="));
   }
 
+  /** Returns whether the sources differ from the row's stamp, or null if that has no such hash. */
+  String formatSourceDifference(Translation translation, String alias) {
+    return formatComparison(describeSources(translation), alias, "<>");
+  }
+
+  /** As {@link #formatSourceDifference}, for the targets. */
+  String formatTargetDifference(Translation translation, String alias) {
+    return formatComparison(describeTargets(translation), alias, "<>");
+  }
+
   /** Returns the condition that the sources have changed while no trigger ran. */
   String formatUntranslatedSources(Translation translation, String alias) {
     return "(%s OR %s AND (%s))"
         .formatted(
             formatUntranslatedSide(
                 translation, alias, describeSources(translation), describeTargets(translation)),
-            formatUntranslatedInsert(alias),
+            formatUntranslatedInsert(translation, alias),
             translation.sources().stream()
                 .map(source -> formatWrittenCondition(source, alias))
                 .collect(Collectors.joining(" OR ")));
@@ -97,24 +107,52 @@ public record RowStamp(ShapeLayout layout) {
         .formatted(
             formatUntranslatedSide(
                 translation, alias, describeTargets(translation), describeSources(translation)),
-            formatUntranslatedInsert(alias));
+            formatUntranslatedInsert(translation, alias));
   }
 
-  /** Returns the condition that the row was inserted through the view while no trigger ran. */
-  static String formatUntranslatedInsert(String alias) {
-    return "(%s.%s IS NOT DISTINCT FROM %s)".formatted(alias, COLUMN.quoteName(), VIEW_INSERT);
+  /** Returns the condition that the row was inserted in the new shape while no trigger ran. */
+  public String formatUntranslatedInsert(Translation translation, String alias) {
+    String stamp = alias + "." + COLUMN.quoteName();
+    return layout.usesView()
+        ? "(%s IS NOT DISTINCT FROM %s)".formatted(stamp, VIEW_INSERT)
+        : "(coalesce(%s, '') = '' AND %s.%s IS NULL AND num_nonnulls(%s) > 0)"
+            .formatted(
+                stamp,
+                alias,
+                translation.origin().quoteName(),
+                CatalogColumn.formatReferences(alias, translation.targets()));
+  }
+
+  /** Returns the row trigger's statement that finds an earlier write which passed no trigger. */
+  String formatOutdatedDetection() {
+    return """
+        IF OLD.%1$s <> '' THEN
+          has_outdated_stamp := OLD.%1$s <> %2$s;
+        ELSE
+          has_outdated_stamp := false%3$s;
+        END IF;"""
+        .formatted(
+            COLUMN.quoteName(),
+            formatValue("OLD"),
+            layout.listTranslations().stream()
+                .map(translation -> " OR " + formatUntranslatedInsert(translation, "OLD"))
+                .collect(Collectors.joining()));
   }
 
   /**
    * An insert through the view gives a source its default. Only a constant one can be told from a
    * written value, so any other counts as written.
    */
-  private static String formatWrittenCondition(CatalogColumn source, String alias) {
+  static String formatWrittenCondition(CatalogColumn source, String alias) {
     String value = alias + "." + source.quoteName();
-    return CONSTANT.matcher(source.defaultValue()).matches()
+    return hasConstantDefault(source)
         ? "record_image_ne(ROW(%s), ROW(CAST(%s AS %s)))"
             .formatted(value, source.defaultValue(), source.type())
         : "num_nonnulls(" + value + ") > 0";
+  }
+
+  static boolean hasConstantDefault(CatalogColumn column) {
+    return CONSTANT.matcher(column.defaultValue()).matches();
   }
 
   /** Sides that agree need no translation. Only Java can check a refined row. */
@@ -147,7 +185,7 @@ public record RowStamp(ShapeLayout layout) {
       groups.add(describeSources(translation));
       groups.add(describeTargets(translation));
     }
-    groups.add(describeStoredColumns(layout.listAdditions()));
+    groups.add(describeStoredColumns(layout.listGuardedAdditions()));
     groups.removeIf(group -> group.columns().isEmpty());
     return groups;
   }
@@ -164,7 +202,12 @@ public record RowStamp(ShapeLayout layout) {
     return new Group(columns.stream().map(CatalogColumn::name).toList(), columns);
   }
 
+  /** Printing a row needs several catalog lookups per column in each transaction. */
   private static String formatHash(String alias, List<CatalogColumn> columns) {
+    if (columns.stream().allMatch(CatalogColumn::isText)) {
+      return "to_hex(hash_array_extended(%s, 0))"
+          .formatted(CatalogColumn.formatTextArray(alias, columns));
+    }
     return (columns.stream().allMatch(column -> PLAIN_TYPES.matcher(column.type()).matches())
             ? "to_hex(hashtextextended(ROW(%s)::text COLLATE \"C\", 0))"
             : "to_hex(twoshape.hash_row(ROW(%s)))")

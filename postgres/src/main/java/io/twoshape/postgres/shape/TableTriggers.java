@@ -1,10 +1,12 @@
 package io.twoshape.postgres.shape;
 
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Generates the DDL that attaches functions to a migrating table's writes. */
 record TableTriggers(ShapeLayout layout) {
@@ -16,44 +18,116 @@ record TableTriggers(ShapeLayout layout) {
 
   /** The driver's own writes are no use of a shape. */
   static final String APPLICATION_CONDITION =
-      "NOT starts_with(current_setting('application_name'), 'twoshape ')";
+      "(NOT starts_with(current_setting('application_name'), 'twoshape '))";
 
   String formatRowTrigger(String name, String events, String condition, String function) {
     return formatRowTrigger(name, events, condition, function, List.of());
   }
 
-  /** The trigger skips the standby's apply worker, whose rows already have both shapes. */
+  /**
+   * PostgreSQL parses {@code condition} for each statement, which costs more than a function's
+   * call. But it follows renamed columns, and needs no generated function. The trigger skips the
+   * standby's apply worker, whose rows already have both shapes.
+   */
   String formatRowTrigger(
       String name, String events, String condition, String function, List<String> arguments) {
-    return """
-        CREATE OR REPLACE TRIGGER "%1$s" BEFORE %2$s ON %3$s FOR EACH ROW
-        WHEN (%4$s AND (current_query() IS NOT NULL OR current_setting('session_replication_role') <> 'replica'))
-        EXECUTE FUNCTION %5$s(%6$s);
-        ALTER TABLE %3$s ENABLE ALWAYS TRIGGER "%1$s";
-        """
-        .formatted(
-            name,
-            events,
-            layout.stored().quoteName(),
-            condition,
-            function,
-            Sql.formatList(arguments, Sql::quoteText));
+    return formatDefinition(
+        name,
+        events,
+        "WHEN (%s AND (current_query() IS NOT NULL OR current_setting('session_replication_role') <> 'replica'))"
+            .formatted(condition),
+        function + "(" + Sql.formatList(arguments, Sql::quoteText) + ")");
   }
 
   /**
-   * The condition is always true. It keeps ALTER COLUMN TYPE from changing the sources without the
-   * targets.
+   * Creates a trigger whose own function runs {@code statements}. Each transaction prepares only
+   * the {@code conditions} that it reaches, so the one that is most often false comes first.
    */
+  String formatSmallTrigger(
+      String prefix, String name, String events, List<String> conditions, String statements) {
+    String function = ShapeLayout.formatFunctionSchema(layout.table()) + ".mark_" + name + "()";
+    String body = "IF NOT twoshape.is_apply_worker() THEN " + statements + " END IF;";
+    for (String condition : Lists.reverse(conditions)) {
+      body = "IF " + condition + " THEN " + body + " END IF;";
+    }
+    return "CREATE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s;\n"
+            .formatted(function, Sql.quoteText("BEGIN " + body + " RETURN NEW; END"))
+        + formatDefinition(prefix + name, events, "", function);
+  }
+
+  private String formatDefinition(String name, String events, String clause, String call) {
+    return """
+        CREATE OR REPLACE TRIGGER "%1$s" BEFORE %2$s ON %3$s FOR EACH ROW %4$s EXECUTE FUNCTION %5$s;
+        ALTER TABLE %3$s ENABLE ALWAYS TRIGGER "%1$s";
+        """
+        .formatted(name, events, layout.stored().quoteName(), clause, call);
+  }
+
+  /**
+   * Returns a call that computes {@code value} for {@code column}, and adds its function to {@code
+   * script}. In a trigger's own text, the client's settings would decide what a literal means.
+   */
+  String bindValue(StringBuilder script, CatalogColumn column, String value) {
+    String call =
+        "%s.get_value_%s()"
+            .formatted(
+                ShapeLayout.formatFunctionSchema(layout.table()),
+                Hashing.murmur3_32_fixed().hashUnencodedChars(column.name()));
+    script.append(
+        "SELECT twoshape.run_script(format('CREATE FUNCTION %s RETURNS %%1$s RETURN CAST(%%2$s AS %%1$s)', twoshape.format_base_type(%s::regtype), %s));\n"
+            .formatted(call, Sql.quoteText(column.type()), Sql.quoteText(value)));
+    return call;
+  }
+
+  static String formatUpdateEvent(List<CatalogColumn> columns) {
+    return "UPDATE OF " + Sql.formatList(columns, CatalogColumn::quoteName);
+  }
+
+  /**
+   * Returns whether an update of other columns needs the row trigger only for the sake of the
+   * application's triggers. Otherwise it may have to convert its row: in expand, or in an attached
+   * partition.
+   */
+  boolean canSkipOtherUpdates() {
+    return layout.findStamp().isPresent()
+        && !layout.stored().partitioned()
+        && layout.table().getWritableShapes().contains(layout.migration().target());
+  }
+
+  /** A trigger of the application can change a column that the statement does not assign. */
   String formatTranslationTrigger() {
-    String sources =
-        layout.listTranslations().stream()
-            .map(translation -> ", " + CatalogColumn.formatReferences("NEW", translation.sources()))
-            .collect(Collectors.joining());
-    return formatRowTrigger(
-        LAST_PREFIX + "translate",
-        "INSERT OR UPDATE",
-        "num_nonnulls(true" + sources + ") > 0",
-        ShapeLayout.formatFunctionSchema(layout.table()) + ".translate_row");
+    String name = LAST_PREFIX + "translate";
+    String call = ShapeLayout.formatFunctionSchema(layout.table()) + ".translate_row()";
+    if (!canSkipOtherUpdates()) {
+      return formatDefinition(
+          name, layout.findStamp().isEmpty() ? "INSERT" : "INSERT OR UPDATE", "", call);
+    }
+    List<CatalogColumn> tracked = new ArrayList<>(new RowStamp(layout).listColumns());
+    tracked.addAll(layout.listBookkeepingColumns());
+    return "SELECT twoshape.run_script(CASE WHEN twoshape.has_update_trigger(%s) THEN %s ELSE %s END);\n"
+        .formatted(
+            layout.stored().formatId(),
+            Sql.quoteText(formatDefinition(name, "INSERT OR UPDATE", "", call)),
+            Sql.quoteText(
+                formatDefinition(name, "INSERT OR " + formatUpdateEvent(tracked), "", call)));
+  }
+
+  /**
+   * The key has a trigger of its own, because dropping a column drops each trigger that lists it. A
+   * new stamp shows that the row has just been translated.
+   */
+  String formatKeyTrigger() {
+    List<CatalogColumn> key = layout.stored().key();
+    return !canSkipOtherUpdates() || key.isEmpty()
+        ? ""
+        : formatDefinition(
+            LAST_PREFIX + "translate_key",
+            formatUpdateEvent(key),
+            "WHEN (%1$s AND NEW.%2$s IS NOT DISTINCT FROM OLD.%2$s)"
+                .formatted(
+                    TranslationFunctions.formatDifference(key, "NEW", "OLD"),
+                    RowStamp.COLUMN.quoteName()),
+            ShapeLayout.formatFunctionSchema(layout.table()) + ".translate_row()");
   }
 
   String formatCounter() {
@@ -64,24 +138,25 @@ record TableTriggers(ShapeLayout layout) {
   }
 
   String formatCounterFunctions(boolean fenced) {
+    boolean counts = !layout.table().isRolledBack();
     WriteCounters counters = new WriteCounters(layout);
-    return layout.table().isRolledBack()
-        ? formatCounterFunctions(layout.table(), layout.getViewSchema(), fenced, "", "")
-        : formatCounterFunctions(
-            layout.table(),
-            layout.getViewSchema(),
-            fenced,
-            counters.formatRowCount(),
-            new TableReplacement(layout).formatWriteCheck() + counters.formatStatementCount());
+    return WriteCounters.formatFunction(layout.table(), counts)
+        + (layout.usesView()
+            ? formatViewFunctions(
+                layout.table(),
+                layout.getViewSchema(),
+                fenced ? "" : counters.formatShortcut(),
+                fenced,
+                counts
+                    ? new TableReplacement(layout).formatWriteCheck()
+                        + counters.formatStatementCount()
+                    : "")
+            : "");
   }
 
   /** Until a dropped view is created again, the new version's search_path leads to the table. */
-  private static String formatCounterFunctions(
-      Table table,
-      String viewSchema,
-      boolean fenced,
-      String rowStatements,
-      String writeStatements) {
+  private static String formatViewFunctions(
+      Table table, String viewSchema, String shortcut, boolean fenced, String writeStatements) {
     String viewName =
         Sql.quoteName(viewSchema) + "." + Sql.quoteName(ShapeLayout.getUnqualifiedName(table));
     String viewCheck =
@@ -93,12 +168,13 @@ record TableTriggers(ShapeLayout layout) {
             .formatted(Sql.quoteText(viewSchema), Sql.quoteText(viewName));
     String body =
         "BEGIN "
+            + shortcut
+            + "IF NOT %s THEN RETURN NULL; END IF;\n".formatted(APPLICATION_CONDITION)
             + viewCheck
             + (fenced ? ViewFence.formatWriteCheck(viewName) : "")
             + writeStatements
             + " RETURN NULL; END";
     return ReadHook.formatFunction(table, viewCheck)
-        + WriteCounters.formatRowFunction(table, rowStatements)
         + "CREATE OR REPLACE FUNCTION %s.count_write() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
             .formatted(ShapeLayout.formatFunctionSchema(table), Sql.quoteText(body));
   }
@@ -115,18 +191,19 @@ record TableTriggers(ShapeLayout layout) {
 
   /** All tables share the counters, so only the migrating one may use them. */
   static String formatStoppedCounter(Table table, Installation installed) {
-    return formatCounterFunctions(table, installed.viewSchema(), installed.isFenced(), "", "");
+    return WriteCounters.formatFunction(table, false)
+        + (installed.usesView(table)
+            ? formatViewFunctions(table, installed.viewSchema(), "", installed.isFenced(), "")
+            : "");
   }
 
   private String formatCountTrigger(String relation, String argument) {
-    return """
-        CREATE OR REPLACE TRIGGER twoshape_count BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s FOR EACH STATEMENT
-        WHEN (%s) EXECUTE FUNCTION %s.count_write(%s);
+    return !layout.usesView()
+        ? ""
+        : """
+        CREATE OR REPLACE TRIGGER twoshape_count BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
+        FOR EACH STATEMENT EXECUTE FUNCTION %s.count_write(%s);
         """
-        .formatted(
-            relation,
-            APPLICATION_CONDITION,
-            ShapeLayout.formatFunctionSchema(layout.table()),
-            argument);
+            .formatted(relation, ShapeLayout.formatFunctionSchema(layout.table()), argument);
   }
 }

@@ -5,10 +5,26 @@ import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A rule for writes in the target shape. {@code violation} is a condition on OLD and NEW. */
 public record TargetCheck(String violation, String message, String errorCode) {
-  static List<TargetCheck> listChecks(Translation translation) {
+  /** Returns the row trigger's statements. Only unparsed text can violate the required fields. */
+  static String formatStatements(Translation translation) {
+    List<TargetCheck> required = listRequiredFieldChecks(translation);
+    return formatStatements(listChecks(translation))
+        + (required.isEmpty()
+            ? ""
+            : "IF OLD.%s IS NOT NULL THEN %s END IF;\n"
+                .formatted(
+                    translation.targets().getLast().quoteName(), formatStatements(required)));
+  }
+
+  private static String formatStatements(List<TargetCheck> checks) {
+    return checks.stream().map(TargetCheck::formatStatement).collect(Collectors.joining());
+  }
+
+  private static List<TargetCheck> listChecks(Translation translation) {
     List<CatalogColumn> targets = translation.targets();
     List<String> names = translation.operation().getOutputNames(Direction.UP);
     List<TargetCheck> checks = new ArrayList<>();
@@ -31,7 +47,6 @@ public record TargetCheck(String violation, String message, String errorCode) {
               "the split columns must be null while " + names.getLast() + " is not",
               "check_violation"));
     }
-    checks.addAll(listRequiredFieldChecks(translation));
     return checks;
   }
 
@@ -73,7 +88,7 @@ public record TargetCheck(String violation, String message, String errorCode) {
         .formatted(attempt, index, table, violation, Sql.quoteText(message));
   }
 
-  String formatStatement() {
+  private String formatStatement() {
     return "IF %s THEN RAISE USING MESSAGE = %s, ERRCODE = '%s'; END IF;\n"
         .formatted(violation, Sql.quoteText(message), errorCode);
   }

@@ -19,7 +19,7 @@ record TargetProperties(ShapeLayout layout) {
   /** Returns the DDL that gives a column the properties of the only one that it replaces. */
   String formatCopies() {
     return layout.listTranslations().stream()
-        .filter(each -> each.sources().size() == 1 && each.targets().size() == 1)
+        .filter(Translation::isOneToOne)
         .map(
             translation ->
                 "SELECT twoshape.copy_column_properties(%s, %s, %s);\n"
@@ -134,6 +134,9 @@ record TargetProperties(ShapeLayout layout) {
             layout.listTargets(add).getFirst().name(), Sql.quoteValue(add.getDefaultValue()));
       }
     }
+    Map<String, String> declared = layout.mapDeclaredDefaults();
+    declared.keySet().retainAll(layout.listAdditions().stream().map(CatalogColumn::name).toList());
+    defaults.putAll(declared);
     return defaults;
   }
 
@@ -144,6 +147,7 @@ record TargetProperties(ShapeLayout layout) {
   private Map<String, String> mapDefaultQueries() {
     Map<String, String> queries = new LinkedHashMap<>();
     mapAddedDefaults().forEach((name, value) -> queries.put(name, Sql.quoteText(value)));
+    layout.mapDeclaredDefaults().forEach((name, value) -> queries.put(name, Sql.quoteText(value)));
     for (Translation translation : layout.listTranslations()) {
       for (CatalogColumn target : translation.targets()) {
         if (hasDerivedDefault(translation, target)) {
@@ -156,7 +160,10 @@ record TargetProperties(ShapeLayout layout) {
   }
 
   private boolean hasDerivedDefault(Translation translation, CatalogColumn target) {
-    return !translation.isDeferred() && !hasOwnersDefault(target);
+    return !translation.isDeferred()
+        && !translation.isWidening()
+        && !hasOwnersDefault(target)
+        && !layout.mapDeclaredDefaults().containsKey(target.name());
   }
 
   private static String formatSourceNames(Translation translation) {
@@ -174,8 +181,11 @@ record TargetProperties(ShapeLayout layout) {
 
   private String formatDerivation(
       String relationId, Translation translation, CatalogColumn target) {
-    return "twoshape.derive_default(%s, %s, to_regproc(%s))"
+    return "coalesce(%s, twoshape.derive_default(%s, %s, to_regproc(%s)))"
         .formatted(
+            TypeChange.findGenerated(translation, Direction.UP)
+                .map(change -> change.formatKeptDefault(relationId))
+                .orElse("NULL"),
             relationId,
             formatSourceNames(translation),
             Sql.quoteText(

@@ -1,15 +1,21 @@
 package io.twoshape.postgres.shape;
 
 import com.google.common.collect.Streams;
-import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.plan.operation.ChangeType;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.plan.operation.SplitColumn;
+import io.twoshape.plan.operation.WidenInteger;
+import io.twoshape.plan.spi.TextFields;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,17 +56,35 @@ public record Translation(
 
   /** Returns the values of a deferred operation's targets. Lossy or failing text stays unparsed. */
   public List<@Nullable String> refineText(@Nullable String text) {
-    try {
-      @Nullable Object[] values = operation.translate(Direction.UP, new @Nullable Object[] {text});
-      if (text == null
-          || (operation.recoverSourceValues(values)[0] instanceof String joined
-              && operation.getTranslator().orElseThrow().isEquivalent(text, joined))) {
-        return Arrays.asList(Arrays.copyOf(values, values.length, String[].class));
-      }
-      return keepUnparsed(text);
-    } catch (RefusalException e) {
-      return keepUnparsed(text);
+    if (text == null) {
+      return keepUnparsed(null);
     }
+    TextFields fields = new TextFields();
+    refineText(ByteSlice.of(text.getBytes(StandardCharsets.UTF_8)), fields);
+    return Arrays.asList(fields.toStrings());
+  }
+
+  /** As {@link #refineText(String)}, from UTF-8 to {@code fields}. */
+  public void refineText(ByteSlice text, TextFields fields) {
+    try {
+      ((SplitColumn) operation).translateText(text, fields);
+      if (fields.get(targets.size() - 1) != null
+          || operation.getTranslator().orElseThrow().isRecoverable(text, fields)) {
+        return;
+      }
+    } catch (RuntimeException | StackOverflowError | LinkageError | AssertionError e) {
+      // A user's translator must not stop the job, and its message may quote the value.
+    }
+    keepUnparsed(text, fields);
+  }
+
+  /** As {@link #keepUnparsed(String)}, from UTF-8 to {@code fields}. */
+  public void keepUnparsed(ByteSlice text, TextFields fields) {
+    fields.reset(text);
+    for (int index = 1; index < targets.size(); index++) {
+      fields.add(null);
+    }
+    fields.add(text.getArray(), text.getOffset(), text.getLength());
   }
 
   /** Returns the values of a deferred operation's targets before their refinement. */
@@ -68,6 +92,47 @@ public record Translation(
     @Nullable String[] values = new String[targets.size()];
     values[values.length - 1] = text;
     return Arrays.asList(values);
+  }
+
+  /** Returns whether the target is only a copy, which no client uses before contract. */
+  boolean isWidening() {
+    return operation instanceof WidenInteger;
+  }
+
+  boolean isOneToOne() {
+    return sources.size() == 1 && targets.size() == 1;
+  }
+
+  /** Returns whether the one target is the one source, or a cast of it, as after ALTER COLUMN. */
+  boolean keepsValues() {
+    if (operation instanceof ChangeType change) {
+      return change.findExpression(Direction.UP).isEmpty();
+    }
+    String source = "\"?" + Pattern.quote(operation.getInputNames(Direction.UP).getFirst()) + "\"?";
+    String type =
+        "[\\w.\"]+( precision| varying)?( ?\\([\\d, ]+\\))?( with(out)? time zone)?(\\[])?";
+    Pattern cast =
+        Pattern.compile("(?i)%1$s( ?:: ?%2$s)?|cast ?\\(%1$s as %2$s\\)".formatted(source, type));
+    return operation.sharesCell()
+        || isWidening()
+        || Stream.of("up", "sql_up")
+            .flatMap(key -> operation.getPosition().find(key).stream())
+            .map(node -> node.get(node.getKeys().getFirst()).asText().strip())
+            .anyMatch(cast.asMatchPredicate());
+  }
+
+  /** Returns the row trigger's variable that is true if an update changes the sources. */
+  String formatSourceFlag() {
+    return "changes_source_" + index;
+  }
+
+  String formatTargetFlag() {
+    return "changes_target_" + index;
+  }
+
+  /** Returns the sources, and then the targets. */
+  public List<CatalogColumn> listColumns() {
+    return Streams.concat(sources.stream(), targets.stream()).toList();
   }
 
   List<CatalogColumn> getInputs(Direction direction) {

@@ -6,6 +6,7 @@ import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,16 +65,40 @@ public record TranslationFunctions(String schema, Translation translation) {
 
   /** This form binds its names now, and the planner inlines it into its callers. */
   private String formatFunctions(String prefix, Direction direction, List<String> expressions) {
+    Optional<TypeChange> generated = TypeChange.findGenerated(translation, direction);
+    if (generated.isPresent()) {
+      return generated.get().formatCreation(formatName(prefix, 0), direction);
+    }
     return Streams.mapWithIndex(
             expressions.stream(),
             (expression, index) ->
-                "CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE sql STABLE RETURN %s;\n"
+                """
+                CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE sql STABLE RETURN %s;
+                SELECT twoshape.pin_output_settings(%s);
+                """
                     .formatted(
                         formatName(prefix, index),
                         translation.formatParameters(direction),
                         translation.getOutputs(direction).get((int) index).type(),
-                        expression))
+                        expression,
+                        Sql.quoteText(formatName(prefix, index))))
         .collect(Collectors.joining());
+  }
+
+  /** Returns a script that fails if an expression of the created functions has read the clock. */
+  String formatLiteralChecks() {
+    StringBuilder script = new StringBuilder();
+    for (Direction direction : Direction.values()) {
+      List<String> expressions = OperationToSql.compileOutputs(translation, direction);
+      for (int index = 0; index < expressions.size(); index++) {
+        script.append(
+            "SELECT twoshape.require_absolute_literals(%s, %s);\n"
+                .formatted(
+                    Sql.quoteText(formatName(direction.name(), index)),
+                    Sql.quoteText(expressions.get(index))));
+      }
+    }
+    return script.toString();
   }
 
   private static List<CatalogColumn> renameColumns(List<CatalogColumn> columns, String prefix) {
@@ -131,20 +156,61 @@ public record TranslationFunctions(String schema, Translation translation) {
 
   private String formatAssignment(
       String prefix, Direction direction, CatalogColumn column, String input, String output) {
+    return "%s.%s := %s;\n"
+        .formatted(output, column.quoteName(), formatOutput(prefix, direction, column, input));
+  }
+
+  /** Returns an expression that computes {@code column} from the inputs in row {@code alias}. */
+  public String formatOutput(Direction direction, CatalogColumn column, String alias) {
+    return formatOutput(direction.name(), direction, column, alias);
+  }
+
+  private String formatOutput(
+      String prefix, Direction direction, CatalogColumn column, String alias) {
     String call =
         "%s(%s)"
             .formatted(
                 formatName(prefix, translation.getOutputs(direction).indexOf(column)),
-                CatalogColumn.formatReferences(input, translation.getInputs(direction)));
-    return "%s.%s := %s;\n"
+                CatalogColumn.formatReferences(alias, translation.getInputs(direction)));
+    return column.nullable() ? call : "twoshape.require_value(" + call + ")";
+  }
+
+  /**
+   * As {@link #formatInspection} for a converted row, but it calls that function only if the
+   * inlined translation does not return the stored bytes. So it can fail where that cannot.
+   */
+  public String formatQuickInspection(String alias) {
+    return "CASE WHEN CASE WHEN %s.%s < 0 THEN %s ELSE %s END THEN 'valid' ELSE %s END"
         .formatted(
-            output,
-            column.quoteName(),
-            column.nullable() ? call : "twoshape.require_value(" + call + ")");
+            alias,
+            translation.origin().quoteName(),
+            formatAgreement(Direction.DOWN.name(), Direction.DOWN, alias),
+            // Unparsed text is never lossy, and only Java can check a refined row.
+            translation.isDeferred()
+                ? "true"
+                : formatAgreement(Direction.UP.name(), Direction.UP, alias)
+                    + " AND "
+                    + formatAgreement(RECOVERY, Direction.DOWN, alias),
+            formatInspection(alias));
+  }
+
+  private String formatAgreement(String prefix, Direction direction, String alias) {
+    List<CatalogColumn> outputs = translation.getOutputs(direction);
+    return "record_image_eq(ROW(%s), ROW(%s))"
+        .formatted(
+            CatalogColumn.formatReferences(alias, outputs),
+            Sql.formatList(outputs, column -> formatOutput(prefix, direction, column, alias)));
   }
 
   /** Compares stored bytes, because some types have no equality and others ignore case or scale. */
   static String formatDifference(List<CatalogColumn> columns, String left, String right) {
+    if (!columns.isEmpty() && columns.stream().allMatch(CatalogColumn::isText)) {
+      // An array is cheaper to prepare than a row.
+      return "(%s <> %s)"
+          .formatted(
+              CatalogColumn.formatTextArray(left, columns),
+              CatalogColumn.formatTextArray(right, columns));
+    }
     return "record_image_ne(ROW(%s), ROW(%s))"
         .formatted(
             CatalogColumn.formatReferences(left, columns),

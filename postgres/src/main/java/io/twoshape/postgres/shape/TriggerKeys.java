@@ -1,5 +1,6 @@
 package io.twoshape.postgres.shape;
 
+import com.google.common.base.Ascii;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.sql.Sql;
@@ -34,25 +35,40 @@ record TriggerKeys(ShapeLayout layout) {
   }
 
   /**
-   * Returns a block that sets the records new_key and old_key. The functions are only its fallback,
-   * because passing them a partition's row copies all its values.
+   * Returns the statement that must precede a use of the key. The functions are only the fallback
+   * for a partition, because passing them its row copies all the values.
    */
   String formatAssignments() {
-    return "BEGIN new_key := ROW(%s); old_key := ROW(%s); EXCEPTION WHEN undefined_column THEN new_key := ROW(%s); old_key := ROW(%s); END;\n"
-        .formatted(
-            CatalogColumn.formatReferences("NEW", layout.stored().key()),
-            CatalogColumn.formatReferences("OLD", layout.stored().key()),
-            formatCalls("NEW"),
-            formatCalls("OLD"));
+    return !layout.stored().partitioned()
+        ? ""
+        : "BEGIN new_key := ROW(%s); old_key := ROW(%s); EXCEPTION WHEN undefined_column THEN new_key := ROW(%s); old_key := ROW(%s); END;\n"
+            .formatted(
+                CatalogColumn.formatReferences("NEW", layout.stored().key()),
+                CatalogColumn.formatReferences("OLD", layout.stored().key()),
+                formatCalls("NEW"),
+                formatCalls("OLD"));
   }
 
-  /** As {@link CatalogTable#formatQueueKey}, for the record new_key or old_key. */
-  String formatQueueKey(String recordName) {
+  String formatChangeCondition() {
+    return layout.stored().partitioned()
+        ? "record_image_ne(new_key, old_key)"
+        : "record_image_ne(ROW(%s), ROW(%s))".formatted(formatCalls("NEW"), formatCalls("OLD"));
+  }
+
+  /** As {@link CatalogTable#formatQueueKey}, for the row NEW or OLD. */
+  String formatQueueKey(String row) {
     CatalogTable stored = layout.stored();
     return stored.formatQueueKeyFrom(
-        column ->
-            (PLAIN_TYPES.contains(column.type()) ? "%s.f%s" : "twoshape.format_key_value(%s.f%s)")
-                .formatted(recordName, stored.key().indexOf(column) + 1));
+        column -> {
+          int index = stored.key().indexOf(column);
+          String value =
+              stored.partitioned()
+                  ? Ascii.toLowerCase(row) + "_key.f" + (index + 1)
+                  : formatFunctionName(index) + "(" + row + ")";
+          return PLAIN_TYPES.contains(column.type())
+              ? value
+              : "twoshape.format_key_value(" + value + ")";
+        });
   }
 
   private String formatCalls(String row) {

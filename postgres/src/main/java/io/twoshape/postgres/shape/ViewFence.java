@@ -7,8 +7,11 @@ import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.ShardTerm;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Closes the target shape for a rollback that does not get the table's lock, or may not alter a
@@ -21,8 +24,8 @@ public final class ViewFence {
 
   private final ShardTerm term;
 
-  /** The transactions that used the view just after the fence had committed. */
-  private @Nullable List<String> transactionIds;
+  /** The transactions that used each view just after the fence had committed. */
+  private final Map<Integer, List<String>> transactionIdsByTableId = new HashMap<>();
 
   public ViewFence(ShardTerm term) {
     this.term = term;
@@ -33,26 +36,26 @@ public final class ViewFence {
    * one.
    */
   public void installEpoch(SqlSession session, Epoch epoch, Runnable transaction) {
-    List<ShapeLayout> layouts =
-        epoch.phase().compareTo(Phase.EXPAND) > 0
-            ? List.of()
-            : ShapeLayout.listInstalled(session, epoch);
-    for (ShapeLayout layout : layouts) {
-      Installation installed = Installation.findInstalled(session, layout.table()).orElse(null);
-      if (installed == null || !installed.isTargetWritable()) {
-        continue;
+    Map<ShapeLayout, Installation> writable = new LinkedHashMap<>();
+    if (epoch.phase().compareTo(Phase.EXPAND) <= 0) {
+      for (ShapeLayout layout : ShapeLayout.listInstalled(session, epoch)) {
+        Installation.findInstalled(session, layout.table())
+            .filter(Installation::isTargetWritable)
+            .ifPresent(installed -> writable.put(layout, installed));
       }
-      if (!installed.isFenced()) {
-        if (tryTransaction(transaction)) {
-          return;
-        }
-        transactionIds = null;
-        session.execute(
-            term.formatCommand(epoch) + "SELECT twoshape.run_script(?)",
-            formatFence(layout, installed));
-      }
-      requireEndedTransactions(session, layout);
     }
+    if (!writable.values().stream().allMatch(Installation::isFenced)) {
+      if (tryTransaction(transaction)) {
+        return;
+      }
+      transactionIdsByTableId.clear();
+      session.execute(
+          term.formatCommand(epoch) + "SELECT twoshape.run_script(?)",
+          writable.entrySet().stream()
+              .map(entry -> formatFence(entry.getKey(), entry.getValue()))
+              .collect(Collectors.joining()));
+    }
+    writable.keySet().forEach(layout -> requireEndedTransactions(session, layout));
     transaction.run();
   }
 
@@ -70,8 +73,11 @@ public final class ViewFence {
       return formatFence(layout, installed);
     }
     Installation expected = Installation.createExpected(layout);
-    return formatFence(layout, expected)
-        + new TriggerFunction(layout, expected.mode()).formatCreation();
+    return formatFence(layout, expected) + (layout.usesView() ? formatRowFunction(layout) : "");
+  }
+
+  private static String formatRowFunction(ShapeLayout layout) {
+    return new TriggerFunction(layout, TriggerFunction.selectMode(layout, 0)).formatCreation();
   }
 
   /** The planner inlines this function, and plans again when it is replaced. */
@@ -100,8 +106,10 @@ public final class ViewFence {
         .formatted(Sql.quoteText(viewName));
   }
 
+  /** Without a view, the row trigger refuses the new shape. */
   private static String formatFence(ShapeLayout layout, Installation installation) {
-    return (installation.hasFormat1()
+    return (layout.usesView() ? "" : formatRowFunction(layout))
+        + (installation.hasFormat1()
             ? ""
             : formatFlag(layout, true) + new TableTriggers(layout).formatCounterFunctions(true))
         + "SELECT twoshape.revoke_writes(to_regclass(%s)); COMMENT ON SCHEMA %s IS %s;\n"
@@ -126,26 +134,39 @@ public final class ViewFence {
 
   /**
    * A transaction that already has the view's lock may not notice the fence. pg_dump reads only the
-   * view's definition.
+   * view's definition. Without a view, any transaction that has written the table may be such a
+   * one.
    */
   private void requireEndedTransactions(SqlSession session, ShapeLayout layout) {
     String holders = " FROM twoshape.list_lock_holders(to_regclass(?))";
-    if (transactionIds == null) {
-      transactionIds =
-          session.queryTexts(
-              "SELECT transaction_id"
-                  + holders
-                  + " WHERE holder NOT IN (SELECT 'process ' || pid FROM pg_stat_activity WHERE application_name = 'pg_dump')",
-              layout.quoteViewName());
-    }
+    String relation = layout.usesView() ? layout.quoteViewName() : layout.stored().quoteName();
+    List<String> transactionIds =
+        transactionIdsByTableId.computeIfAbsent(
+            layout.table().id(),
+            _ ->
+                session.queryTexts(
+                    """
+              SELECT transaction_id %s
+              WHERE holder NOT IN (SELECT 'process ' || pid FROM pg_stat_activity WHERE application_name = 'pg_dump')
+                AND (? OR transaction_id IN (
+                  SELECT virtualtransaction FROM pg_locks
+                  WHERE mode = 'RowExclusiveLock' AND coalesce(pg_partition_root(relation), relation) = ?::regclass))
+              """
+                        .formatted(holders),
+                    relation,
+                    layout.usesView(),
+                    layout.stored().quoteName()));
     List<String> remaining =
         session.queryTexts(
             "SELECT holder" + holders + " WHERE transaction_id = ANY (?) ORDER BY start_time",
-            layout.quoteViewName(),
+            relation,
             transactionIds);
     if (!remaining.isEmpty()) {
       throw new DatabaseException(
-          "the rollback waits for a transaction that still uses the new shape: "
+          layout
+                  .plan()
+                  .locateMessage("the rollback waits for a transaction that %s the new shape: ")
+                  .formatted(layout.usesView() ? "still uses" : "may still write")
               + remaining.getFirst());
     }
   }

@@ -8,70 +8,128 @@ import java.util.List;
 
 /**
  * Generates the triggers that count each shape's writes, by scanning an empty table. A session
- * counts once until it reports its statistics, about every second, so most rows call no function.
+ * counts once until it reports its statistics, about every second, so most rows need one test.
  */
 record WriteCounters(ShapeLayout layout) {
   private static final String SOURCE = "twoshape.source_writes";
   private static final String TARGET = "twoshape.target_writes";
 
-  /** It sorts after the guard that undoes an old-shape statement's assignments of the targets. */
-  private static final String TARGET_TRIGGER = TableTriggers.FIRST_PREFIX + "usage_target";
-
+  /** The triggers sort after the guard that undoes an old-shape assignment of the targets. */
   String formatTriggers() {
-    List<CatalogColumn> sources = layout.listReplacedColumns();
-    List<CatalogColumn> targets = layout.listStoredTargets();
-    StringBuilder script = new StringBuilder();
+    List<CatalogColumn> sources = layout.listWrittenSources();
+    // With 'access: table', only the row trigger knows whether a changed target was edited.
+    List<CatalogColumn> targets =
+        layout.usesView() ? layout.listStoredTargets() : layout.listAdditions();
+    StringBuilder script = new StringBuilder(formatInsertTrigger());
     if (!sources.isEmpty()) {
       script.append(
           formatTrigger(
-              TableTriggers.FIRST_PREFIX + "usage_source",
-              "UPDATE OF " + Sql.formatList(sources, CatalogColumn::quoteName),
-              formatUncounted(SOURCE)));
+              "usage_source",
+              TableTriggers.formatUpdateEvent(sources),
+              List.of(formatUncounted(SOURCE), formatClientUpdateCondition(sources)),
+              formatCount(false)));
     }
     if (!targets.isEmpty()) {
       script.append(
           formatTrigger(
-              TARGET_TRIGGER,
-              "UPDATE OF " + Sql.formatList(targets, CatalogColumn::quoteName),
-              formatUncounted(TARGET)
-                  + " AND "
-                  + TranslationFunctions.formatDifference(targets, "NEW", "OLD")));
-    }
-    if (layout.findStamp().isPresent()) {
-      // A row with another stamp is a copy, or moves between partitions.
-      script.append(
-          formatTrigger(
-              TableTriggers.FIRST_PREFIX + "usage_insert",
-              "INSERT",
-              "CASE coalesce(NEW.%s, '') WHEN '' THEN %s WHEN %s THEN %s ELSE false END"
-                  .formatted(
-                      RowStamp.COLUMN.quoteName(),
-                      formatUncounted(SOURCE),
-                      RowStamp.VIEW_INSERT,
-                      formatUncounted(TARGET))));
+              "usage_target",
+              TableTriggers.formatUpdateEvent(targets),
+              List.of(
+                  formatUncounted(TARGET),
+                  TableTriggers.APPLICATION_CONDITION,
+                  TranslationFunctions.formatDifference(targets, "NEW", "OLD")),
+              formatCount(true)));
     }
     return script.toString();
   }
 
-  /** Returns the statements of the row triggers' function. */
-  String formatRowCount() {
-    String viewInsert =
-        layout
-            .findStamp()
-            .map(
-                stamp ->
-                    " OR TG_OP = 'INSERT' AND NEW.%s = %s"
-                        .formatted(stamp.quoteName(), RowStamp.VIEW_INSERT))
-            .orElse("");
-    return "IF TG_NAME = %s%s THEN PERFORM FROM %s; ELSE PERFORM FROM %s; END IF;"
-        .formatted(Sql.quoteText(TARGET_TRIGGER), viewInsert, TARGET, SOURCE);
+  /**
+   * Returns the condition that no foreign key's action has made an update. An old key also acts on
+   * a write of the new version, and contract drops it.
+   */
+  private static String formatClientUpdateCondition(List<CatalogColumn> sources) {
+    return "pg_trigger_depth() = 1 OR NOT twoshape.has_foreign_key_action(TG_RELID, ARRAY[%s]::name[])"
+        .formatted(
+            Sql.formatList(
+                sources,
+                source ->
+                    "(CASE WHEN %s THEN %s END)"
+                        .formatted(
+                            TranslationFunctions.formatDifference(List.of(source), "NEW", "OLD"),
+                            Sql.quoteText(source.name()))));
   }
 
-  static String formatRowFunction(Table table, String statements) {
-    return "CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
+  /** A row with another stamp is a copy, or moves between partitions. */
+  private String formatInsertTrigger() {
+    String stamp =
+        layout.findStamp().isEmpty()
+            ? "''"
+            : "coalesce(NEW." + RowStamp.COLUMN.quoteName() + ", '')";
+    if (layout.usesView() && layout.findStamp().isEmpty()) {
+      return "";
+    }
+    String isUnstamped = stamp + " = ''";
+    String isSource =
+        layout.usesView()
+            ? isUnstamped
+            : isUnstamped
+                + " AND "
+                + TableWrites.formatSuppliedCondition(layout.listWrittenSources());
+    String isTarget =
+        layout.usesView()
+            ? stamp + " = " + RowStamp.VIEW_INSERT
+            : isUnstamped + " AND " + TableWrites.formatSuppliedCondition(layout.listAdditions());
+    return formatTrigger(
+        "usage_insert",
+        "INSERT",
+        List.of(
+            "%s AND %s OR %s AND %s"
+                .formatted(formatUncounted(SOURCE), isSource, formatUncounted(TARGET), isTarget)),
+        "IF %s THEN %s END IF; IF %s THEN %s END IF;"
+            .formatted(isSource, formatCount(false), isTarget, formatCount(true)));
+  }
+
+  /** A rollback replaces this function without the table's lock. */
+  static String formatFunction(Table table, boolean counts) {
+    String statements =
+        """
+        IF %s THEN
+          IF is_target THEN PERFORM FROM %s; ELSE PERFORM FROM %s; END IF;
+        END IF;
+        """
+            .formatted(TableTriggers.APPLICATION_CONDITION, TARGET, SOURCE);
+    return "CREATE OR REPLACE FUNCTION %s.count_use(is_target boolean) RETURNS boolean LANGUAGE plpgsql AS %s;\n"
         .formatted(
-            formatRowFunctionName(table),
-            Sql.quoteText("BEGIN " + statements + " RETURN NEW; END"));
+            ShapeLayout.formatFunctionSchema(table),
+            Sql.quoteText("BEGIN " + (counts ? statements : "") + " RETURN true; END"));
+  }
+
+  /** Returns an expression that counts a write, and is true. */
+  static String formatCountCall(ShapeLayout layout, boolean isTarget) {
+    return ShapeLayout.formatFunctionSchema(layout.table()) + ".count_use(" + isTarget + ")";
+  }
+
+  static String formatTargetCount(ShapeLayout layout) {
+    return "IF %s THEN PERFORM %s; END IF;"
+        .formatted(formatUncounted(TARGET), formatCountCall(layout, true));
+  }
+
+  /**
+   * Returns the statement trigger's first statement. Most updates and deletes need none of its
+   * checks, because the view has its own conditions and the row triggers count.
+   */
+  String formatShortcut() {
+    return ChangedNames.create(layout).hasRename()
+        ? ""
+        : """
+        IF TG_OP <> 'INSERT' AND (%s <> ALL (current_schemas(false)) OR NOT %s AND to_regclass(%s) IS NOT NULL) THEN
+          RETURN NULL;
+        END IF;
+        """
+            .formatted(
+                Sql.quoteText(layout.getViewSchema()),
+                formatUncounted(TARGET),
+                Sql.quoteText(layout.quoteViewName()));
   }
 
   /**
@@ -114,17 +172,14 @@ record WriteCounters(ShapeLayout layout) {
             operations.isEmpty() ? "" : lockCheck);
   }
 
-  private String formatTrigger(String name, String events, String condition) {
+  private String formatTrigger(
+      String name, String events, List<String> conditions, String statements) {
     return new TableTriggers(layout)
-        .formatRowTrigger(
-            name,
-            events,
-            condition + " AND " + TableTriggers.APPLICATION_CONDITION,
-            formatRowFunctionName(layout.table()));
+        .formatSmallTrigger(TableTriggers.FIRST_PREFIX, name, events, conditions, statements);
   }
 
-  private static String formatRowFunctionName(Table table) {
-    return ShapeLayout.formatFunctionSchema(table) + ".count_row";
+  private String formatCount(boolean isTarget) {
+    return "PERFORM " + formatCountCall(layout, isTarget) + ";";
   }
 
   private static String formatUncounted(String counter) {

@@ -2,6 +2,8 @@ package io.twoshape.postgres.sql;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.twoshape.server.config.ConfigurationException;
 import java.util.ArrayList;
@@ -62,6 +64,16 @@ public record DatabaseUrl(
           "gssencmode", "gssEncMode",
           "options", "options");
 
+  /**
+   * Such a parameter replaces the one without this prefix when the other site's server connects.
+   */
+  private static final String SUBSCRIPTION_PREFIX = "subscription_";
+
+  private static final Set<String> SUBSCRIPTION_NAMES =
+      Stream.of("host", "port", "sslmode", "sslrootcert", "sslcert", "sslkey")
+          .map(SUBSCRIPTION_PREFIX::concat)
+          .collect(Collectors.toUnmodifiableSet());
+
   /** An application's URL often has these. The driver chooses its own values. */
   private static final Set<String> IGNORED_NAMES =
       Set.of(
@@ -107,10 +119,11 @@ public record DatabaseUrl(
         applyDefault(removeSetting.apply("user", "PGUSER"), System.getProperty("user.name"));
     String database = applyDefault(removeSetting.apply("dbname", "PGDATABASE"), user);
     settings.keySet().removeAll(IGNORED_NAMES);
-    if (!JDBC_NAMES.keySet().containsAll(settings.keySet())) {
+    Set<String> supportedNames = Sets.union(JDBC_NAMES.keySet(), SUBSCRIPTION_NAMES);
+    if (!supportedNames.containsAll(settings.keySet())) {
       throw new ConfigurationException(
           "a database URL has an unsupported parameter; expected host, port, user, dbname or one of "
-              + new TreeSet<>(JDBC_NAMES.keySet()));
+              + new TreeSet<>(supportedNames));
     }
     return new DatabaseUrl(addresses, database, user, settings);
   }
@@ -133,7 +146,20 @@ public record DatabaseUrl(
 
   /** Returns a libpq connection string without the password. */
   public String formatConnectionString() {
-    Map<String, String> values = new TreeMap<>(parameters);
+    return formatSettings(getClientSettings());
+  }
+
+  /** As {@link #formatConnectionString}, for the server of the other site. */
+  public String formatSubscriberConnectionString() {
+    Map<String, String> values = getClientSettings();
+    Maps.filterKeys(parameters, SUBSCRIPTION_NAMES::contains)
+        .forEach((name, value) -> values.put(name.substring(SUBSCRIPTION_PREFIX.length()), value));
+    return formatSettings(values);
+  }
+
+  private Map<String, String> getClientSettings() {
+    Map<String, String> values =
+        new TreeMap<>(Maps.filterKeys(parameters, JDBC_NAMES::containsKey));
     values.put("host", addresses.stream().map(Address::host).collect(Collectors.joining(",")));
     values.put(
         "port",
@@ -144,6 +170,10 @@ public record DatabaseUrl(
     if (addresses.size() > 1) {
       values.put("target_session_attrs", "primary");
     }
+    return values;
+  }
+
+  private static String formatSettings(Map<String, String> values) {
     return values.entrySet().stream()
         .map(entry -> formatSetting(entry.getKey(), entry.getValue()))
         .collect(Collectors.joining(" "));
@@ -178,8 +208,9 @@ public record DatabaseUrl(
   /** Returns the parameters under pgJDBC's names. */
   public Map<String, String> getJdbcProperties() {
     Map<String, String> properties = new TreeMap<>();
-    parameters.forEach(
-        (name, value) -> properties.put(Objects.requireNonNull(JDBC_NAMES.get(name)), value));
+    Maps.filterKeys(parameters, JDBC_NAMES::containsKey)
+        .forEach(
+            (name, value) -> properties.put(Objects.requireNonNull(JDBC_NAMES.get(name)), value));
     if (properties.remove("sslrootcert", "system")) {
       properties.put("sslfactory", DefaultJavaSSLFactory.class.getName());
       properties.put("sslmode", "verify-full");

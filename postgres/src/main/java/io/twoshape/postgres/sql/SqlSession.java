@@ -1,6 +1,7 @@
 package io.twoshape.postgres.sql;
 
 import com.google.common.base.Stopwatch;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -13,8 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PreferQueryMode;
 
@@ -47,14 +54,17 @@ public final class SqlSession implements AutoCloseable {
       SET client_min_messages = error; SET lock_timeout = 0; SET statement_timeout =
       """;
 
+  private static final int COPY_BUFFER_BYTES = 64 << 10;
+
   private final DatabaseUrl url;
   private final PGSimpleDataSource source = new PGSimpleDataSource();
   private final String settings;
-  private final Set<String> knownFacts = new HashSet<>();
+  private final Set<String> cachedTrueQueries = new HashSet<>();
   private @Nullable Connection connection;
   private final Duration initialTimeout;
   private Duration timeout;
   private Duration connectionTimeout;
+  private boolean retriesConflicts;
   private volatile @Nullable Stopwatch callStopwatch;
 
   /** A {@code timeout} of zero lets a statement take any time. */
@@ -74,6 +84,8 @@ public final class SqlSession implements AutoCloseable {
     source.setDatabaseName(url.database());
     source.setApplicationName(applicationName);
     source.setAssumeMinServerVersion("15");
+    // Planning a query of the catalog takes as long as running it.
+    source.setPrepareThreshold(2);
     source.setConnectTimeout(2);
     source.setTcpKeepAlive(true);
     source.setSocketFactory(KeepaliveSocketFactory.class.getName());
@@ -96,11 +108,39 @@ public final class SqlSession implements AutoCloseable {
     return session;
   }
 
+  /** Returns a session that sends no statement of its own. */
+  public static SqlSession createWithoutSettings(DatabaseUrl url, Duration timeout) {
+    return new SqlSession(url, "twoshape", timeout, "");
+  }
+
   /** Returns a session that runs {@code script} on each of its connections. */
   public static SqlSession createWithScript(
       DatabaseUrl url, String applicationName, Duration timeout, String script) {
     return new SqlSession(
         url, applicationName, timeout, SETTINGS + timeout.toMillis() + "; " + script);
+  }
+
+  /** Returns another session with the same URL, name and settings. Any thread may call it. */
+  public SqlSession createSibling() {
+    return new SqlSession(
+        url, String.valueOf(source.getApplicationName()), initialTimeout, settings);
+  }
+
+  /** Makes this unused session a WAL sender's, which also accepts replication commands. */
+  public SqlSession useReplicationProtocol() {
+    source.setPreferQueryMode(PreferQueryMode.SIMPLE);
+    source.setReplication("database");
+    return this;
+  }
+
+  /**
+   * Makes this session repeat a call that fails outside a transaction with a {@link Conflicts
+   * conflict}. It also repeats {@link #callAndRollBack}. No call may then commit a part of its
+   * statements.
+   */
+  public SqlSession retryConflicts() {
+    retriesConflicts = true;
+    return this;
   }
 
   public DatabaseUrl getUrl() {
@@ -118,13 +158,49 @@ public final class SqlSession implements AutoCloseable {
     return stopwatch == null ? Duration.ZERO : stopwatch.elapsed();
   }
 
+  /** Logs in now, and not at the first statement. */
+  public void connect() {
+    var _ = callConnection(_ -> true);
+  }
+
+  /** Needs no round trip, because the server reports its version at the login. */
+  public int getMajorVersion() {
+    return callConnection(open -> open.getMetaData().getDatabaseMajorVersion());
+  }
+
+  /** See {@link QueryStream#executeQueries}. */
+  public List<String> executePipelined(List<String> queries) {
+    return callConnection(open -> QueryStream.executeQueries(open, queries));
+  }
+
+  /** Returns the connection's stream, without a timeout. See {@link PipelinedSession}. */
+  QueryStream openStream() {
+    return callConnection(
+        open -> {
+          open.setNetworkTimeout(Runnable::run, 0);
+          return new QueryStream(open);
+        });
+  }
+
   public void execute(String sql, @Nullable Object... parameters) {
     var _ = queryRows(sql, _ -> true, parameters);
   }
 
+  /** Runs {@code sql} without parameters, so that a question mark in it stays an operator. */
+  public void executeVerbatim(String sql) {
+    var _ =
+        callStatements(
+            open -> {
+              try (Statement statement = open.createStatement()) {
+                statement.setEscapeProcessing(false);
+                return statement.execute(sql);
+              }
+            });
+  }
+
   /** Returns the rows of the last statement. A {@link List} parameter is sent as text[]. */
   public <T> List<T> queryRows(String sql, RowMapper<T> mapper, @Nullable Object... parameters) {
-    return callConnection(
+    return callStatements(
         open -> {
           try (PreparedStatement statement = open.prepareStatement(sql)) {
             for (int index = 0; index < parameters.length; index++) {
@@ -164,15 +240,21 @@ public final class SqlSession implements AutoCloseable {
   }
 
   /** As {@link #queryBoolean}, but once true it is not asked again until a statement fails. */
-  public boolean queryLastingFact(String sql) {
-    if (!knownFacts.contains(sql) && queryBoolean(sql)) {
-      knownFacts.add(sql);
+  public boolean queryCachedBoolean(String sql) {
+    if (!cachedTrueQueries.contains(sql) && queryBoolean(sql)) {
+      cachedTrueQueries.add(sql);
     }
-    return knownFacts.contains(sql);
+    return cachedTrueQueries.contains(sql);
   }
 
   /** Returns the result of {@code action}, and undoes everything that it did in this session. */
   public <T> T callAndRollBack(Supplier<T> action) {
+    return retriesConflicts
+        ? Conflicts.callWithRetries(() -> callInUndoneTransaction(action))
+        : callInUndoneTransaction(action);
+  }
+
+  private <T> T callInUndoneTransaction(Supplier<T> action) {
     execute("BEGIN");
     try {
       return action.get();
@@ -185,11 +267,49 @@ public final class SqlSession implements AutoCloseable {
     }
   }
 
+  /**
+   * Sends the output of a COPY TO STDOUT to a COPY FROM STDIN of {@code target}, and returns the
+   * number of rows. It holds one row and one buffer. After a failure, close both sessions.
+   */
+  public long copyRows(String readSql, SqlSession target, String writeSql) {
+    return target.callConnection(
+        writer ->
+            callConnection(
+                reader -> {
+                  CopyOut input = reader.unwrap(PGConnection.class).getCopyAPI().copyOut(readSql);
+                  CopyIn output = writer.unwrap(PGConnection.class).getCopyAPI().copyIn(writeSql);
+                  ByteBuffer buffer = ByteBuffer.allocate(COPY_BUFFER_BYTES);
+                  for (byte[] row = input.readFromCopy(); row != null; row = input.readFromCopy()) {
+                    if (row.length > buffer.remaining()) {
+                      output.writeToCopy(buffer.array(), 0, buffer.position());
+                      buffer.clear();
+                      // A copy that makes progress is not waiting.
+                      callStopwatch = Stopwatch.createStarted();
+                      target.callStopwatch = callStopwatch;
+                    }
+                    if (row.length > buffer.remaining()) {
+                      output.writeToCopy(row, 0, row.length);
+                    } else {
+                      buffer.put(row);
+                    }
+                  }
+                  output.writeToCopy(buffer.array(), 0, buffer.position());
+                  return output.endCopy();
+                }));
+  }
+
   /** Returns when a notification arrives, or after {@code timeout}. */
   public void awaitNotification(Duration timeout) {
-    var _ =
-        callConnection(
-            open -> open.unwrap(PGConnection.class).getNotifications((int) timeout.toMillis()));
+    var _ = receiveNotifications(timeout);
+  }
+
+  /** As {@link #awaitNotification}, and returns the payloads. */
+  public List<String> receiveNotifications(Duration timeout) {
+    return callConnection(
+        open ->
+            Stream.of(open.unwrap(PGConnection.class).getNotifications((int) timeout.toMillis()))
+                .map(PGNotification::getParameter)
+                .toList());
   }
 
   /** Returns a text[] column without nulls. */
@@ -201,7 +321,7 @@ public final class SqlSession implements AutoCloseable {
   public void close() {
     Connection open = connection;
     connection = null;
-    knownFacts.clear();
+    cachedTrueQueries.clear();
     try {
       if (open != null) {
         open.abort(Runnable::run);
@@ -209,6 +329,17 @@ public final class SqlSession implements AutoCloseable {
     } catch (SQLException e) {
       throw new DatabaseException(e);
     }
+  }
+
+  private <T> T callStatements(ConnectionCall<T> action) {
+    return retriesConflicts && !isInTransaction()
+        ? Conflicts.callWithRetries(() -> callConnection(action), () -> !isInTransaction())
+        : callConnection(action);
+  }
+
+  private boolean isInTransaction() {
+    return connection instanceof BaseConnection open
+        && open.getTransactionState() != TransactionState.IDLE;
   }
 
   private <T> T callConnection(ConnectionCall<T> action) {
@@ -223,7 +354,7 @@ public final class SqlSession implements AutoCloseable {
       }
       return action.call(connection);
     } catch (SQLException e) {
-      knownFacts.clear();
+      cachedTrueQueries.clear();
       throw new DatabaseException(e);
     } finally {
       callStopwatch = null;
@@ -244,7 +375,9 @@ public final class SqlSession implements AutoCloseable {
     }
     Connection opened = source.getConnection(url.user(), url.findPassword().orElse(null));
     try (Statement statement = opened.createStatement()) {
-      statement.execute(settings);
+      if (!settings.isEmpty()) {
+        statement.execute(settings);
+      }
     } catch (SQLException e) {
       opened.close();
       throw e;

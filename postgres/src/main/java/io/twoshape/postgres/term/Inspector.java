@@ -69,6 +69,11 @@ public abstract class Inspector<T> extends Reconciler {
     return delay;
   }
 
+  @Override
+  final boolean isAwaited(Orders orders) {
+    return isRequested(orders) && findResult(orders).isEmpty();
+  }
+
   private boolean isRequested(Orders orders) {
     return orders.gateRequest().kind() == requestKind;
   }

@@ -4,7 +4,7 @@ import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Table;
-import java.util.Optional;
+import java.util.List;
 
 /**
  * What the orchestrator has last asked for.
@@ -16,8 +16,10 @@ public record Orders(Epoch epoch, WorkOrder work, long refreshId, GateRequest ga
     this(epoch, work, refreshId, GateRequest.NONE);
   }
 
-  /** Returns the table that has two shapes in a running migration. */
-  public Optional<Table> findMigratingTable() {
-    return Transitions.findChangingTable(epoch).filter(Table::hasTwoReadableShapes);
+  /** Returns the tables that have two shapes in a running migration, by id. */
+  public List<Table> listMigratingTables() {
+    return Transitions.listChangingTables(epoch).stream()
+        .filter(Table::hasTwoReadableShapes)
+        .toList();
   }
 }

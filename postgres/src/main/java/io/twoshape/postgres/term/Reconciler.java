@@ -4,13 +4,17 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +30,7 @@ public abstract class Reconciler {
    */
   protected static final Duration IDLE_DELAY = Duration.ofMinutes(1);
 
-  static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  protected static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
@@ -34,18 +38,25 @@ public abstract class Reconciler {
   private static final Duration STUCK_WAIT_TIME = Duration.ofSeconds(10);
 
   /** The SQLSTATE of a batch that has met a change of epoch, which is routine. */
-  private static final String BATCH_NOT_CURRENT = "TS001";
+  protected static final String BATCH_NOT_CURRENT = "TS001";
 
-  /** The worker index of the session in {@link #runWithoutTimeout}. */
-  private static final int NO_TIMEOUT_INDEX = Integer.MIN_VALUE;
+  /** Only a session of kind {@code UNTIMED} may wait for long without being reported as stuck. */
+  private enum SessionKind {
+    OWN,
+    SHARED,
+    TEMPORARY,
+    UNTIMED
+  }
 
-  private record SessionKey(Site site, int workerIndex) {}
+  private record SessionKey(Site site, int workerIndex, SessionKind kind) {}
 
   protected final ShardTerm term;
   private final Duration statementTimeout;
   private final Map<SessionKey, SqlSession> sessions = new ConcurrentHashMap<>();
   private final Semaphore wakeUps = new Semaphore(0);
+  private final Queue<SessionPool.Lease> leases = new ConcurrentLinkedQueue<>();
   private Map<Site, SessionPool> pools = Map.of();
+  private boolean hasOwnSessions = true;
   private volatile @Nullable Thread stepThread;
   private volatile boolean stopped;
   private volatile Site lastSite = Site.A;
@@ -85,7 +96,7 @@ public abstract class Reconciler {
   /** Returns why the last step failed, or that the current one is stuck. */
   public final Optional<String> findProblem() {
     for (Map.Entry<SessionKey, SqlSession> entry : sessions.entrySet()) {
-      if (entry.getKey().workerIndex() != NO_TIMEOUT_INDEX
+      if (entry.getKey().kind() != SessionKind.UNTIMED
           && entry.getValue().getWaitTime().compareTo(STUCK_WAIT_TIME) > 0) {
         return Optional.of(
             term.shard()
@@ -101,6 +112,11 @@ public abstract class Reconciler {
   /** Moves toward {@code orders}, and returns the delay before the next step. */
   protected abstract Duration runStep(Orders orders) throws InterruptedException;
 
+  /** Returns whether a command waits for this reconciler's next step. */
+  boolean isAwaited(Orders orders) {
+    return false;
+  }
+
   /** Is called when a step has failed with {@code error}. */
   protected void onFailure(DatabaseException error) {}
 
@@ -109,16 +125,35 @@ public abstract class Reconciler {
   }
 
   protected final SqlSession getSession(Site site, int workerIndex) {
+    if (!hasOwnSessions) {
+      return borrowSession(site, workerIndex);
+    }
     lastSite = site;
-    SessionKey key = new SessionKey(site, workerIndex);
+    return sessions.computeIfAbsent(
+        new SessionKey(site, workerIndex, SessionKind.OWN),
+        _ -> term.createSession(site, statementTimeout));
+  }
+
+  /**
+   * Returns a session for finding out whether there is work, which mostly there is not. It opens
+   * none of this reconciler's own, and the caller must change none of its state.
+   */
+  protected final SqlSession getSharedSession(Site site) {
+    return pools.isEmpty() || sessions.containsKey(new SessionKey(site, 0, SessionKind.OWN))
+        ? getSession(site)
+        : borrowSession(site, 0);
+  }
+
+  private SqlSession borrowSession(Site site, int workerIndex) {
+    lastSite = site;
+    SessionKey key = new SessionKey(site, workerIndex, SessionKind.SHARED);
     SqlSession session = sessions.get(key);
     // Only one thread uses a key, and the pool may block, which computeIfAbsent forbids.
     if (session == null) {
-      SessionPool pool = pools.get(site);
-      session =
-          pool == null
-              ? term.createSession(site, statementTimeout)
-              : pool.acquireSession(statementTimeout);
+      SessionPool.Lease lease =
+          Objects.requireNonNull(pools.get(site)).acquireLease(statementTimeout);
+      leases.add(lease);
+      session = lease.session();
       sessions.put(key, session);
     }
     return session;
@@ -126,10 +161,33 @@ public abstract class Reconciler {
 
   /** For statements that scan a whole table. {@link #cancelStepAt} still ends them. */
   protected final void runWithoutTimeout(Site site, Consumer<SqlSession> action) {
-    SessionKey key = new SessionKey(site, NO_TIMEOUT_INDEX);
-    try (SqlSession session = term.createSession(site, Duration.ZERO)) {
+    runWithoutTimeout(site, 0, action);
+  }
+
+  /** As above, for one of several threads. */
+  protected final void runWithoutTimeout(Site site, int workerIndex, Consumer<SqlSession> action) {
+    var _ =
+        callWithSession(
+            new SessionKey(site, workerIndex, SessionKind.UNTIMED),
+            term.createSession(site, Duration.ZERO),
+            session -> {
+              action.accept(session);
+              return true;
+            });
+  }
+
+  /** Watches {@code session} like this reconciler's own during {@code action}, and closes it. */
+  protected final <T> T callWithSession(
+      Site site, SqlSession session, Function<SqlSession, T> action) {
+    return callWithSession(new SessionKey(site, 0, SessionKind.TEMPORARY), session, action);
+  }
+
+  private <T> T callWithSession(
+      SessionKey key, SqlSession session, Function<SqlSession, T> action) {
+    lastSite = key.site();
+    try (session) {
       sessions.put(key, session);
-      action.accept(session);
+      return action.apply(session);
     } finally {
       sessions.remove(key);
     }
@@ -137,13 +195,17 @@ public abstract class Reconciler {
 
   /** Closes this reconciler's own sessions. A pool closes its idle ones by itself. */
   protected final void closeSessions() {
-    if (pools.isEmpty()) {
-      sessions.values().forEach(SqlSession::close);
+    for (SessionKey key : List.copyOf(sessions.keySet())) {
+      if (key.kind() == SessionKind.OWN) {
+        Optional.ofNullable(sessions.remove(key)).ifPresent(SqlSession::close);
+      }
     }
   }
 
-  final void usePools(Map<Site, SessionPool> sharedPools) {
-    pools = sharedPools;
+  /** With {@code hasOwnSessions}, only {@link #getSharedSession} uses {@code pools}. */
+  final void usePools(Map<Site, SessionPool> pools, boolean hasOwnSessions) {
+    this.pools = pools;
+    this.hasOwnSessions = hasOwnSessions;
   }
 
   /** Runs one step on the caller's virtual thread, and returns the delay before the next. */
@@ -159,18 +221,14 @@ public abstract class Reconciler {
       return recordFailure(e);
     } finally {
       stepThread = null;
-      if (!pools.isEmpty()) {
-        Map<SessionKey, SqlSession> borrowed = Map.copyOf(sessions);
-        sessions.clear();
-        borrowed.forEach(
-            (key, session) ->
-                Objects.requireNonNull(pools.get(key.site())).releaseSession(session));
-      }
+      sessions.keySet().removeIf(key -> key.kind() == SessionKind.SHARED);
+      leases.forEach(SessionPool.Lease::release);
+      leases.clear();
     }
   }
 
-  /** An interrupt also closes a socket on which a virtual thread is blocked. */
-  private void cancelStep() {
+  /** Ends the running step. An interrupt also closes a socket on which it is blocked. */
+  public final void cancelStep() {
     Thread thread = stepThread;
     if (thread != null) {
       thread.interrupt();

@@ -1,67 +1,62 @@
 package io.twoshape.postgres.term;
 
 import com.google.common.base.Stopwatch;
-import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sessions that a controller's steps share at one site. It grows while a step is slow, so no
- * step holds up another, and shrinks to one session afterwards. It is thread-safe.
+ * The sessions that some steps share at one site. A new session costs the server as much as
+ * hundreds of polls, so the steps use one in turn. The next step opens another only when a lease
+ * has expired. An overloaded server thus gets one further session per lease time, and not one per
+ * waiting step. It is thread-safe.
  */
 final class SessionPool {
-  /** Most steps end sooner than this, and a new session costs more than they do. */
-  private static final Duration RELEASE_TIMEOUT = Duration.ofMillis(100);
+  /** A borrowed session. The next step waits for its release until {@code expiryNanos}. */
+  record Lease(SessionPool pool, SqlSession session, CountDownLatch released, long expiryNanos) {
+    void release() {
+      pool.idleSessions.addFirst(new IdleSession(session, Stopwatch.createStarted()));
+      released.countDown();
+    }
+  }
 
   private record IdleSession(SqlSession session, Stopwatch idleTime) {}
 
-  private final ShardTerm term;
-  private final Site site;
+  private final Function<Duration, SqlSession> createSession;
+  private final Duration leaseTime;
   private final Deque<IdleSession> idleSessions = new ConcurrentLinkedDeque<>();
 
-  /**
-   * Steps take turns with this permit. Otherwise simultaneous ones would keep spare sessions open.
-   */
-  private final Semaphore permit = new Semaphore(1, true);
+  /** The first waiting step holds it. It guards {@link #lastLease}. */
+  private final Lock waitLock = new ReentrantLock(true);
 
-  private volatile @Nullable SqlSession permitHolder;
+  private @Nullable Lease lastLease;
 
-  SessionPool(ShardTerm term, Site site) {
-    this.term = term;
-    this.site = site;
+  /** {@code createSession} takes the statement timeout. */
+  SessionPool(Function<Duration, SqlSession> createSession, Duration leaseTime) {
+    this.createSession = createSession;
+    this.leaseTime = leaseTime;
   }
 
-  SqlSession acquireSession(Duration timeout) {
-    boolean hasPermit = false;
+  Lease acquireLease(Duration statementTimeout) {
+    waitLock.lock();
     try {
-      hasPermit = permit.tryAcquire(RELEASE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      // The step's next statement fails.
-      Thread.currentThread().interrupt();
-    }
-    IdleSession idle = idleSessions.pollFirst();
-    SqlSession session = idle == null ? term.createSession(site, timeout) : idle.session();
-    session.setTimeout(timeout);
-    if (hasPermit) {
-      permitHolder = session;
-    }
-    return session;
-  }
-
-  void releaseSession(SqlSession session) {
-    boolean hasPermit = session.equals(permitHolder);
-    if (hasPermit) {
-      permitHolder = null;
-    }
-    idleSessions.addFirst(new IdleSession(session, Stopwatch.createStarted()));
-    if (hasPermit) {
-      permit.release();
+      awaitLastLease();
+      IdleSession idle = idleSessions.pollFirst();
+      SqlSession session = idle == null ? createSession.apply(statementTimeout) : idle.session();
+      session.setTimeout(statementTimeout);
+      lastLease =
+          new Lease(this, session, new CountDownLatch(1), System.nanoTime() + leaseTime.toNanos());
+      return lastLease;
+    } finally {
+      waitLock.unlock();
     }
   }
 
@@ -71,6 +66,18 @@ final class SessionPool {
       if (idle.idleTime().elapsed().compareTo(idleTimeMin) >= 0 && idleSessions.remove(idle)) {
         idle.session().close();
       }
+    }
+  }
+
+  private void awaitLastLease() {
+    try {
+      if (lastLease != null) {
+        long remainingNanos = lastLease.expiryNanos() - System.nanoTime();
+        var _ = lastLease.released().await(remainingNanos, TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException e) {
+      // The step's next statement fails.
+      Thread.currentThread().interrupt();
     }
   }
 }

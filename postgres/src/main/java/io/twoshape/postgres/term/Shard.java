@@ -5,6 +5,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.server.ClusterIds;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -12,8 +13,31 @@ import java.util.Map;
  * One shard's databases.
  *
  * @param urls has no site B in a topology that only changes schemas
+ * @param hostIndex how many shards with a lower index have a database on one of this one's hosts
  */
-public record Shard(String clusterId, int index, Map<Site, DatabaseUrl> urls) {
+public record Shard(String clusterId, int index, Map<Site, DatabaseUrl> urls, int hostIndex) {
+  public Shard(String clusterId, int index, Map<Site, DatabaseUrl> urls) {
+    this(clusterId, index, urls, 0);
+  }
+
+  /** Returns the shard that follows {@code earlierShards}. */
+  public static Shard createNext(
+      String clusterId, List<Shard> earlierShards, Map<Site, DatabaseUrl> urls) {
+    List<String> hosts = listHosts(urls);
+    long hostIndex =
+        earlierShards.stream()
+            .filter(shard -> !Collections.disjoint(hosts, listHosts(shard.urls)))
+            .count();
+    return new Shard(clusterId, earlierShards.size(), urls, (int) hostIndex);
+  }
+
+  private static List<String> listHosts(Map<Site, DatabaseUrl> urls) {
+    return urls.values().stream()
+        .flatMap(url -> url.addresses().stream())
+        .map(DatabaseUrl.Address::host)
+        .toList();
+  }
+
   public List<Site> listSites() {
     return urls.keySet().stream().sorted().toList();
   }

@@ -58,18 +58,25 @@ public final class ContractUpgrade {
         session.queryRows(
             UNPROTECTED_PARTITIONS,
             row ->
-                TableLock.formatLock(row.getString(1), row.getString(1))
-                    + """
-                    CREATE OR REPLACE TRIGGER twoshape_retired BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s FOR EACH STATEMENT WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION twoshape.check_partition_writer(%2$s, %3$s);
-                    """
-                        .formatted(
-                            row.getString(1),
-                            Sql.quoteText(row.getString(2)),
-                            Sql.quoteText(contracted.retiredShapes().getLast())),
+                formatPartitionTrigger(
+                    row.getString(1), row.getString(2), contracted.retiredShapes().getLast()),
             ShapeLayout.formatShapeSchema(table.name(), contracted.shape().name()),
             ShapeLayout.getUnqualifiedName(table)));
     scripts.removeIf(String::isEmpty);
     return scripts;
+  }
+
+  /** The owner can move the table back before the script gets its lock. */
+  private static String formatPartitionTrigger(String partition, String schema, String shape) {
+    String creation =
+        "CREATE OR REPLACE TRIGGER twoshape_retired BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s FOR EACH STATEMENT WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION twoshape.check_partition_writer(%s, %s)"
+            .formatted(partition, Sql.quoteText(schema), Sql.quoteText(shape));
+    return TableLock.formatLock(partition, partition)
+        + """
+        SELECT twoshape.run_script(%s) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+        WHERE pg_class.oid = pg_partition_root(%s::regclass) AND nspname = %s;
+        """
+            .formatted(Sql.quoteText(creation), Sql.quoteText(partition), Sql.quoteText(schema));
   }
 
   private static String planRequiredFieldTriggers(SqlSession session, Epoch epoch, Table table) {

@@ -29,16 +29,22 @@ record ShapeNames(
 
   static ShapeNames read(SqlSession session, ShapeLayout layout) {
     ChangedNames changed = ChangedNames.create(layout);
-    Set<String> sources = changed.sources();
-    Set<String> targets = changed.targets();
+    Set<String> newName = layout.findNewTableName().map(Set::of).orElse(Set.of());
+    Set<String> sources =
+        Sets.union(
+            changed.sources(), newName.isEmpty() ? Set.of() : Set.of(layout.stored().name()));
+    Set<String> targets = Sets.union(changed.targets(), newName);
     return new ShapeNames(
         layout.table().name(),
         layout.table().shape().name(),
         layout.migration().target().name(),
-        Set.copyOf(
-            session.queryTexts(
-                "SELECT relname FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(?::regclass))",
-                layout.stored().quoteName())),
+        Sets.union(
+                newName,
+                Set.copyOf(
+                    session.queryTexts(
+                        "SELECT relname FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(?::regclass))",
+                        layout.stored().quoteName())))
+            .immutableCopy(),
         Set.copyOf(Sets.difference(sources, targets)),
         Set.copyOf(Sets.union(Sets.difference(targets, sources), Set.of(layout.getViewSchema()))));
   }

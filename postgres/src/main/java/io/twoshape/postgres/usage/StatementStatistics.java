@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Finds the entries of pg_stat_statements that name a shape. */
 final class StatementStatistics {
@@ -24,10 +25,15 @@ final class StatementStatistics {
   /** The driver's own statements name both shapes. */
   private static final String ENTRIES =
       """
-      SELECT concat_ws(' ', 'statement', userid, queryid, toplevel) AS key, calls, userid, query FROM %s(%s)
+      SELECT concat_ws(' ', 'statement', userid, queryid, toplevel) AS key, calls, userid, query, toplevel FROM %s(%s)
       WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND userid <> (SELECT oid FROM pg_roles WHERE rolname = current_user)
       """;
+
+  /** The queries that PostgreSQL runs for a foreign key. An old key checks both versions' rows. */
+  private static final Pattern FOREIGN_KEY_QUERY =
+      Pattern.compile(
+          "(SELECT \\S+ FROM|UPDATE|DELETE FROM) (ONLY )?\"[^\"]+\"\\.\"[^\"]+\" (x WHERE|SET|WHERE) .* OPERATOR\\(");
 
   private final Map<String, List<ShapeUsage>> usagesByKey = new HashMap<>();
   private List<ShapeNames> tables = List.of();
@@ -79,12 +85,14 @@ final class StatementStatistics {
     }
     session
         .queryRows(
-            "SELECT key, pg_get_userbyid(userid), query FROM (%s) AS entry WHERE key = ANY (?) AND query IS NOT NULL"
+            "SELECT key, pg_get_userbyid(userid), query, toplevel FROM (%s) AS entry WHERE key = ANY (?) AND query IS NOT NULL"
                 .formatted(ENTRIES.formatted(function, true)),
             row ->
                 Map.entry(
                     row.getString(1),
-                    ShapeNames.listUsages(tables, row.getString(2), row.getString(3))),
+                    !row.getBoolean(4) && FOREIGN_KEY_QUERY.matcher(row.getString(3)).lookingAt()
+                        ? List.<ShapeUsage>of()
+                        : ShapeNames.listUsages(tables, row.getString(2), row.getString(3))),
             newKeys)
         .forEach(entry -> usagesByKey.put(entry.getKey(), entry.getValue()));
   }

@@ -5,7 +5,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.WorkOrder;
-import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Table;
@@ -23,17 +22,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a shard's scans, one round per step: conversion, verification, and the purge's checks. */
 final class BulkWorker extends Reconciler {
   private static final Duration INSTALLATION_INTERVAL = Duration.ofMillis(50);
-  private static final int WORKER_COUNT_MAX = 4;
 
-  /** A conversion holds its row locks for about 10 ms. */
-  private static final int CONVERSION_ROW_COUNT = 400;
-
-  private static final int VERIFICATION_ROW_COUNT = 4000;
+  /** Under a rate limit, a round converts the rows of this fraction of a second. */
+  private static final int LIMITED_ROUNDS_PER_SECOND = 4;
 
   /** A verification that any of these changes interrupt starts again. */
   private record RunKey(long workId, long primarySince, String copyId) {}
@@ -44,16 +41,24 @@ final class BulkWorker extends Reconciler {
   private volatile ShardStatus.Verification verification = ShardStatus.Verification.NONE;
   private volatile ShardStatus.Loss fencedLoss = ShardStatus.Loss.NONE;
   private long nextRoundNanos = System.nanoTime();
+  private @Nullable RangeWorkers<RowConverter.Counts> conversionWorkers;
   private @Nullable VerificationRun run;
-  private @Nullable ShapeLayout layout;
-  private final LayoutCache layouts;
+  private final RangePruner pruner = new RangePruner();
+  private List<ShapeLayout> layouts = List.of();
+  private final LayoutCache layoutCache;
   private final RejectedRows rejectedRows;
 
   BulkWorker(ShardTerm term, BooleanSupplier isStreaming, LongSupplier databaseVersion) {
     super(term, Duration.ofMinutes(5));
     this.isStreaming = isStreaming;
-    layouts = new LayoutCache(databaseVersion);
+    layoutCache = new LayoutCache(databaseVersion);
     rejectedRows = new RejectedRows(databaseVersion);
+  }
+
+  private boolean hasCopy(Site site, String copyId) {
+    return DriverSchema.readControlRow(getSession(site), term.shard().formatIdentity(site))
+        .filter(control -> control.copyId().equals(copyId))
+        .isPresent();
   }
 
   Progress getProgress() {
@@ -65,13 +70,14 @@ final class BulkWorker extends Reconciler {
     // The progress is written before a verification is reported, so it is read after.
     ShardStatus.Verification lastVerification = verification;
     Progress last = progress;
+    boolean precedesBackfill = order.rewriteId() == 0;
     return new ShardStatus.Work(
         last.rowCount(),
         Math.max(last.rowCount(), last.scannedCount()),
         last.byteCount(),
         new ShardStatus.Rewrite(
-            rewriteId,
-            true,
+            precedesBackfill ? 0 : rewriteId,
+            !precedesBackfill || last.scanned(),
             last.scannedCount(),
             last.scannedCount() - last.lostRaceCount(),
             last.lostRaceCount(),
@@ -88,6 +94,7 @@ final class BulkWorker extends Reconciler {
     Duration delay = runRound(orders);
     if (delay.equals(IDLE_DELAY)) {
       closeSessions();
+      conversionWorkers = null;
     }
     return delay;
   }
@@ -103,7 +110,7 @@ final class BulkWorker extends Reconciler {
     if (epoch.sealed() || epoch.tables().isEmpty() || order.epoch() != epoch.number()) {
       return IDLE_DELAY;
     }
-    SqlSession session = getSession(epoch.primarySite());
+    SqlSession session = getSharedSession(epoch.primarySite());
     DriverSchema.ControlRow control =
         DriverSchema.readControlRow(session, term.shard().formatIdentity(epoch.primarySite()))
             .orElse(null);
@@ -111,18 +118,15 @@ final class BulkWorker extends Reconciler {
       return INSTALLATION_INTERVAL;
     }
     progress = Progress.read(session);
-    ShapeLayout current =
-        orders
-            .findMigratingTable()
-            .flatMap(table -> layouts.findLayout(session, table))
-            .orElse(null);
-    if (current == null && orders.findMigratingTable().isPresent()) {
+    List<ShapeLayout> current =
+        layoutCache.findLayouts(session, orders.listMigratingTables()).orElse(null);
+    if (current == null) {
       return INSTALLATION_INTERVAL;
     }
-    layout = current;
+    layouts = current;
     // This precedes the conversion, whose own failures need no second attempt.
-    if (current != null) {
-      rejectedRows.retryRows(session, current, term.formatFence(epoch));
+    if (!layouts.isEmpty()) {
+      rejectedRows.retryRows(session, layouts, term.formatFence(epoch));
     }
     if (control.lossFenceId() != order.lossFenceId()) {
 
@@ -131,14 +135,14 @@ final class BulkWorker extends Reconciler {
               + term.formatFence(epoch)
               + "SELECT twoshape.run_script(?)",
           order.lossFenceId(),
-          layout == null ? "" : ShapeScripts.planLossFence(layout, order.lossFenceId()));
+          ShapeScripts.planLossFence(layouts, order.lossFenceId()));
     }
     if (order.paused()) {
       return IDLE_DELAY;
     }
     long startNanos = System.nanoTime();
-    if (layout != null && !progress.isScanned(orders)) {
-      long rowCount = convertRound(orders, layout);
+    if (!layouts.isEmpty() && !progress.isScanned(orders)) {
+      long rowCount = convertRound(orders);
       if (order.rowsPerSecondMax() != 0) {
         nextRoundNanos = startNanos + (long) (1e9 * rowCount / order.rowsPerSecondMax());
       }
@@ -147,7 +151,9 @@ final class BulkWorker extends Reconciler {
     if (order.rewriteId() != rewriteId) {
       if (Transitions.isPurging(epoch)) {
         runWithoutTimeout(epoch.primarySite(), purger -> purgeState(purger, epoch));
-      } else if (order.rewriteId() != 0 && layout != null && !verification.mismatch().isEmpty()) {
+      } else if (order.rewriteId() != 0
+          && !layouts.isEmpty()
+          && !verification.mismatch().isEmpty()) {
         // The mismatch may be a row that has passed no trigger.
         session.execute(term.formatFence(epoch) + ShapeRepairs.RESTART_SCAN);
       }
@@ -158,6 +164,10 @@ final class BulkWorker extends Reconciler {
         order.verificationId() != 0
             && !(verification.id() == order.verificationId() && verification.done());
     if (verifying && (!epoch.replicating() || isStreaming.getAsBoolean())) {
+      // Just after a recopy, isStreaming can still describe the previous copy.
+      if (epoch.replicating() && !hasCopy(epoch.primarySite().getOther(), control.copyId())) {
+        return RETRY_DELAY;
+      }
       verifyRound(
           orders, new RunKey(order.verificationId(), epoch.primarySince(), control.copyId()));
     } else if (!verifying
@@ -174,43 +184,72 @@ final class BulkWorker extends Reconciler {
   }
 
   /** Returns the number of rows converted. */
-  private long convertRound(Orders orders, ShapeLayout current) throws InterruptedException {
+  private long convertRound(Orders orders) throws InterruptedException {
     Site site = orders.epoch().primarySite();
     String fence = term.formatFence(orders.epoch());
-    if (progress.attempt() != current.migration().attempt()) {
+    long attempt = layouts.getFirst().migration().attempt();
+    if (progress.attempt() != attempt) {
       getSession(site)
           .execute(
               fence
                   + "DELETE FROM twoshape.checkpoints; "
-                  + "UPDATE twoshape.progress SET attempt = ?, last_key = '{}', is_scanned = ?, scanned_count = 0, lost_race_count = 0, verification_id = 0",
-              current.migration().attempt(),
-              !current.needsConversion());
+                  + "UPDATE twoshape.progress SET attempt = ?, table_index = 0, last_key = '{}', is_scanned = ?, scanned_count = 0, lost_race_count = 0, verification_id = 0",
+              attempt,
+              layouts.stream().noneMatch(ShapeLayout::needsConversion));
       run = null;
       return 0;
     }
-    RowConverter converter = new RowConverter(current, fence);
+    ShapeLayout current = layouts.get(progress.tableIndex());
+    if (!current.needsConversion()) {
+      storeRound(orders, List.of(), 0, 0);
+      return 0;
+    }
+    DirectConverter converter = new DirectConverter(current, new RowConverter(current, fence));
     double rateMax = orders.work().rowsPerSecondMax();
+    if (conversionWorkers == null) {
+      conversionWorkers = new RangeWorkers<>(term.orders(), converter.getRangeSize());
+    }
+    conversionWorkers.limitRounds(
+        rateMax == 0 ? Long.MAX_VALUE : (long) rateMax / LIMITED_ROUNDS_PER_SECOND);
     RangeWorkers.Round<RowConverter.Counts> round =
-        createWorkers(
-                orders,
-                rateMax == 0
-                    ? CONVERSION_ROW_COUNT
-                    : Math.clamp((long) rateMax / 10, 1, CONVERSION_ROW_COUNT))
-            .runRound(
-                getSession(site),
-                current.stored(),
-                progress.lastKey(),
-                (index, range) -> converter.convertRange(getSession(site, index), range));
+        conversionWorkers.runRound(
+            index -> getSession(site, index),
+            null,
+            current.stored(),
+            progress.lastKey(),
+            (index, range) -> {
+              RowConverter.Counts counts = converter.convertRange(getSession(site, index), range);
+              pruner.pruneEarlierRanges(getSession(site, index), range);
+              return counts;
+            });
+    conversionWorkers.setRangeSize(converter.getRangeSize());
     long rowCount = round.results().stream().mapToLong(RowConverter.Counts::rowCount).sum();
-    getSession(site)
-        .execute(
-            fence
-                + "UPDATE twoshape.progress SET last_key = ?, is_scanned = ?, scanned_count = scanned_count + ?, lost_race_count = lost_race_count + ?",
-            round.end(),
-            round.end().isEmpty(),
-            rowCount,
-            round.results().stream().mapToLong(RowConverter.Counts::lostRaceCount).sum());
+    storeRound(
+        orders,
+        round.end(),
+        rowCount,
+        round.results().stream().mapToLong(RowConverter.Counts::lostRaceCount).sum());
     return rowCount;
+  }
+
+  /** An empty {@code lastKey} ends the scan of a table. */
+  private void storeRound(Orders orders, List<String> lastKey, long rowCount, long lostRaceCount) {
+    int nextIndex = progress.tableIndex() + (lastKey.isEmpty() ? 1 : 0);
+    if (lastKey.isEmpty()) {
+      // The next table's rows have another size.
+      conversionWorkers = null;
+    }
+    getSession(orders.epoch().primarySite())
+        .execute(
+            term.formatFence(orders.epoch())
+                // Waiting for the flush would idle every worker. A crash only repeats this round.
+                + (lastKey.isEmpty() ? "" : "SET LOCAL synchronous_commit = off; ")
+                + "UPDATE twoshape.progress SET table_index = ?, last_key = ?, is_scanned = ?, scanned_count = scanned_count + ?, lost_race_count = lost_race_count + ?",
+            Math.min(nextIndex, layouts.size() - 1),
+            lastKey,
+            nextIndex == layouts.size(),
+            rowCount,
+            lostRaceCount);
   }
 
   private void verifyRound(Orders orders, RunKey key) throws InterruptedException {
@@ -283,22 +322,26 @@ final class BulkWorker extends Reconciler {
   private VerificationRun continueRun(Orders orders, RunKey key, boolean comparesCopy)
       throws InterruptedException {
     Site site = orders.epoch().primarySite();
-    // Another plan or another definition of the table starts the scan again.
-    String shapes = layout == null ? "" : layout.migration().attempt() + " " + layout.stored();
+    // Another plan or another definition of a table starts the scan again.
+    String shapes =
+        layouts.stream()
+            .map(layout -> layout.migration().attempt() + " " + layout.stored())
+            .collect(Collectors.joining());
     Checkpoint checkpoint =
         new Checkpoint(
-            "verification", key + " " + Hashing.sha256().hashUnencodedChars(shapes), term.term());
+            "verification", key + " " + Hashing.sha256().hashUnencodedChars(shapes), term);
     if (run == null || !run.getCheckpoint().equals(checkpoint)) {
       run =
           new VerificationRun(
               site,
+              term.orders(),
               this::getSession,
               checkpoint,
-              layout,
+              layouts,
               comparesCopy ? TableComparison.listTables(getSession(site)) : List.of());
     }
     if (!run.isDone()) {
-      run.runRound(createVerificationWorkers(orders));
+      run.runRound();
     }
     return run;
   }
@@ -324,14 +367,5 @@ final class BulkWorker extends Reconciler {
             "SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint WHERE starts_with(conname, ?) AND NOT convalidated",
             ShapeScripts.CONSTRAINT_PREFIX)
         .forEach(session::execute);
-  }
-
-  static RangeWorkers createVerificationWorkers(Orders orders) {
-    return createWorkers(orders, VERIFICATION_ROW_COUNT);
-  }
-
-  private static RangeWorkers createWorkers(Orders orders, int rangeRowCount) {
-    return new RangeWorkers(
-        orders.work().priority() == WorkPriority.SPEED ? WORKER_COUNT_MAX : 1, rangeRowCount);
   }
 }

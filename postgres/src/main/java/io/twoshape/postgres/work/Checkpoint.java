@@ -1,6 +1,7 @@
 package io.twoshape.postgres.work;
 
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.ShardTerm;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,7 +11,7 @@ import java.util.Optional;
  *
  * @param scanKey names the scan, and everything that its result depends on
  */
-record Checkpoint(String job, String scanKey, long term) {
+record Checkpoint(String job, String scanKey, ShardTerm term) {
   /**
    * How far a scan without a mismatch has come.
    *
@@ -21,13 +22,12 @@ record Checkpoint(String job, String scanKey, long term) {
 
   private static final String IS_CURRENT_TERM = "(SELECT term FROM twoshape.control) <= ?";
 
-  /** Returns empty unless the last position was stored with {@code dropCounts}. */
-  Optional<Position> findPosition(SqlSession session, String dropCounts) {
+  Optional<Position> findPosition(SqlSession session) {
     return session
         .queryRows(
             """
             SELECT passes, pass_cursor, checked_count, unparsed_count, lossy_count
-            FROM twoshape.checkpoints WHERE job = ? AND scan_key = ? AND drop_counts = ?
+            FROM twoshape.checkpoints WHERE job = ? AND scan_key = ?
             """,
             row ->
                 new Position(
@@ -35,8 +35,7 @@ record Checkpoint(String job, String scanKey, long term) {
                     SqlSession.readTexts(row, 2),
                     new Findings(row.getLong(3), row.getLong(4), row.getLong(5), "")),
             job,
-            scanKey,
-            dropCounts)
+            scanKey)
         .stream()
         .findFirst();
   }
@@ -45,25 +44,26 @@ record Checkpoint(String job, String scanKey, long term) {
   void startScan(SqlSession session, List<String> passes) {
     deleteScan(session);
     session.execute(
-        "INSERT INTO twoshape.checkpoints (job, scan_key, passes, drop_counts) SELECT ?, ?, ?, '' WHERE "
+        term.formatJobFence()
+            + "INSERT INTO twoshape.checkpoints (job, scan_key, passes) SELECT ?, ?, ? WHERE "
             + IS_CURRENT_TERM,
         job,
         scanKey,
         passes,
-        term);
+        term.term());
   }
 
   /** A crash that loses this commit only makes the scan repeat some rows. */
-  void storePosition(SqlSession session, Position position, String dropCounts) {
+  void storePosition(SqlSession session, Position position) {
     session.execute(
-        """
+        term.formatJobFence()
+            + """
         SELECT set_config('synchronous_commit', 'off', true);
         UPDATE twoshape.checkpoints
-        SET drop_counts = ?, passes = ?, pass_cursor = ?, checked_count = ?, unparsed_count = ?, lossy_count = ?
+        SET passes = ?, pass_cursor = ?, checked_count = ?, unparsed_count = ?, lossy_count = ?
         WHERE job = ? AND scan_key = ? AND
         """
             + IS_CURRENT_TERM,
-        dropCounts,
         position.passes(),
         position.cursor(),
         position.findings().checkedCount(),
@@ -71,11 +71,15 @@ record Checkpoint(String job, String scanKey, long term) {
         position.findings().lossyCount(),
         job,
         scanKey,
-        term);
+        term.term());
   }
 
   void deleteScan(SqlSession session) {
     session.execute(
-        "DELETE FROM twoshape.checkpoints WHERE job = ? AND " + IS_CURRENT_TERM, job, term);
+        term.formatJobFence()
+            + "DELETE FROM twoshape.checkpoints WHERE job = ? AND "
+            + IS_CURRENT_TERM,
+        job,
+        term.term());
   }
 }

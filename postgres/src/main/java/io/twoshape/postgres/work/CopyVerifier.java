@@ -2,11 +2,12 @@ package io.twoshape.postgres.work;
 
 import com.google.common.collect.Sets;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.replication.HeartbeatWriter;
+import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.ParallelCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,33 +52,63 @@ record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, Sql
     HeartbeatWriter.awaitReplication(primarySite, primary, standby, LAG_TIMEOUT);
   }
 
-  Findings compareRange(KeyRange range) throws InterruptedException {
-    return compareRows(new Selection(range.table(), range.formatClauses(), range.listParameters()));
+  /** Also checks the rows' shapes if there is a {@code layout}, in the same scan. */
+  Findings compareRange(KeyRange range, @Nullable ShapeLayout layout) throws InterruptedException {
+    Selection rows = new Selection(range.table(), range.formatClauses(), range.listParameters());
+    AtomicReference<Findings> shapes = new AtomicReference<>(Findings.NONE);
+    Callable<RowDigest> readOriginal = () -> readDigest(primary, rows);
+    Callable<RowDigest> readCopy = () -> readDigest(standby, rows);
+    Callable<RowDigest> checkOriginal =
+        layout == null
+            ? readOriginal
+            : () -> {
+              Optional<RangeSummary> summary =
+                  RangeSummary.querySummary(primary, layout, range, true);
+              shapes.set(ShapeVerifier.checkRange(primary, layout, range, summary));
+              return summary.map(RangeSummary::digest).orElseGet(() -> readDigest(primary, rows));
+            };
+    List<RowDigest> digests = ParallelCalls.runAll(List.of(checkOriginal, readCopy));
+    if (!digests.getFirst().equals(digests.getLast())) {
+      // Most differences are writes on their way, and a digest costs much less than the rows.
+      digests = ParallelCalls.runAll(List.of(readOriginal, readCopy));
+    }
+    Findings found = Objects.requireNonNull(shapes.get());
+    return new Findings(0, found.unparsedCount(), found.lossyCount(), found.mismatch())
+        .add(describeRows(rows, digests.getFirst(), digests.getFirst().equals(digests.getLast())));
   }
 
   /** Compares one of the parts of a table without a key. Each part scans the whole table. */
   Findings comparePart(CatalogTable table, int partIndex, int partCount)
       throws InterruptedException {
-    return compareRows(
+    Selection rows =
         new Selection(
             table,
             "FROM %s WHERE abs(mod(%s, %s)) = %s"
-                .formatted(table.formatSource(), formatHash(table), partCount, partIndex)));
+                .formatted(
+                    table.formatSource(), RowDigest.formatHash(table), partCount, partIndex));
+    RowDigest expected = readDigest(primary, rows);
+    // A newer equal row at the standby could take the place of a missing one.
+    return describeRows(
+        rows,
+        expected,
+        expected.equals(readDigest(standby, rows)) && expected.equals(readDigest(primary, rows)));
   }
 
-  private Findings compareRows(Selection rows) throws InterruptedException {
+  private static RowDigest readDigest(SqlSession session, Selection rows) {
+    return session
+        .queryRows(
+            "SELECT " + RowDigest.formatAggregates(rows.table()) + " " + rows.clauses(),
+            row -> new RowDigest(row.getLong(1), row.getString(2)),
+            rows.parameters())
+        .getFirst();
+  }
+
+  private Findings describeRows(Selection rows, RowDigest original, boolean isEqual)
+      throws InterruptedException {
     CatalogTable table = rows.table();
-    String digest =
-        "SELECT unnest(ARRAY[count(*), sum(" + formatHash(table) + ")]) " + rows.clauses();
-    List<String> expected = primary.queryTexts(digest, rows.parameters());
-    // Without a key, a newer equal row at the standby could take the place of a missing one.
-    boolean isEqual =
-        expected.equals(standby.queryTexts(digest, rows.parameters()))
-            && (!table.key().isEmpty()
-                || expected.equals(primary.queryTexts(digest, rows.parameters())));
     Optional<String> key = isEqual ? Optional.empty() : findMismatch(rows);
     return new Findings(
-        Long.parseLong(expected.getFirst()),
+        original.rowCount(),
         0,
         0,
         key.map(
@@ -181,7 +214,7 @@ record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, Sql
         "FROM "
             + table.formatSource()
             + (table.key().isEmpty()
-                ? " WHERE " + formatHash(table) + " IN (SELECT unnest(?::bigint[]))"
+                ? " WHERE " + RowDigest.formatHash(table) + " IN (SELECT unnest(?::bigint[]))"
                 : ", unnest(?::jsonb[]) AS suspect (key) WHERE "
                     + table.formatKeyMatch("suspect.key")),
         keys);
@@ -193,8 +226,8 @@ record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, Sql
         .queryRows(
             "SELECT %s::text, sum(%s), sum(t.xmin::text::bigint) %s GROUP BY 1"
                 .formatted(
-                    table.key().isEmpty() ? formatHash(table) : table.formatJsonKey("t"),
-                    formatHash(table),
+                    table.key().isEmpty() ? RowDigest.formatHash(table) : table.formatJsonKey("t"),
+                    RowDigest.formatHash(table),
                     rows.clauses()),
             row -> Map.entry(row.getString(1), new Version(row.getString(2), row.getString(3))),
             rows.parameters())
@@ -206,11 +239,5 @@ record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, Sql
 
   private static boolean haveEqualContent(@Nullable Version left, @Nullable Version right) {
     return left == null ? right == null : right != null && left.content().equals(right.content());
-  }
-
-  private static String formatHash(CatalogTable table) {
-    return "hashtextextended(ROW("
-        + CatalogColumn.formatReferences("t", table.columns())
-        + ")::text, 0)";
   }
 }

@@ -82,6 +82,10 @@ public final class ForeignKeyChecks {
                 .toList());
   }
 
+  boolean isEmpty() {
+    return keys.stream().noneMatch(ForeignKey::hasTarget);
+  }
+
   /** Returns a message for each key that neither the driver nor PostgreSQL can check. */
   public List<String> listBlockers() {
     return streamTargetKeys(false).flatMap(key -> Stream.ofNullable(key.triggerBlocker())).toList();

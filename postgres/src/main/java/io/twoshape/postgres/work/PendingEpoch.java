@@ -8,6 +8,7 @@ import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.shape.ShapeScripts;
 import io.twoshape.postgres.term.Orders;
+import java.util.List;
 
 /**
  * A database refuses a committed dual-shape or contract while rows await their conversion, and a
@@ -26,26 +27,23 @@ public final class PendingEpoch {
     if (table.migration().stage() == Migration.Stage.CONTRACTED) {
       // The source shape is closed meanwhile, so no throttle applies.
       return createOrders(
-          orders,
-          Phase.SITE_CUTOVER,
-          table.withStage(Migration.Stage.FLIPPED),
-          0,
-          ShapeScripts.SOURCE_FENCE_ID);
+          orders, Phase.SITE_CUTOVER, Migration.Stage.FLIPPED, 0, ShapeScripts.SOURCE_FENCE_ID);
     }
     return orders.epoch().phase() == Phase.DUAL_SHAPE && !isInstalled
         ? createOrders(
-            orders,
-            Phase.EXPAND,
-            table.withStage(Migration.Stage.EXPANDED),
-            orders.work().rowsPerSecondMax(),
-            0)
+            orders, Phase.EXPAND, Migration.Stage.EXPANDED, orders.work().rowsPerSecondMax(), 0)
         : orders;
   }
 
   private static Orders createOrders(
-      Orders orders, Phase phase, Table previous, double rowsPerSecondMax, long lossFenceId) {
+      Orders orders,
+      Phase phase,
+      Migration.Stage stage,
+      double rowsPerSecondMax,
+      long lossFenceId) {
     Epoch epoch = orders.epoch();
     WorkOrder work = orders.work();
+    List<Table> changing = Transitions.listChangingTables(epoch);
     return new Orders(
         new Epoch(
             epoch.number() - 1,
@@ -56,7 +54,7 @@ public final class PendingEpoch {
             epoch.replicating(),
             phase,
             epoch.tables().stream()
-                .map(table -> table.id() == previous.id() ? previous : table)
+                .map(table -> changing.contains(table) ? table.withStage(stage) : table)
                 .toList()),
         new WorkOrder(
             epoch.number() - 1,

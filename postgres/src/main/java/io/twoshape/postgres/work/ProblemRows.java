@@ -2,12 +2,14 @@ package io.twoshape.postgres.work;
 
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.plan.operation.Direction;
+import io.twoshape.postgres.shape.NewObjects;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.Translation;
 import io.twoshape.postgres.shape.TranslationFunctions;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.server.driver.RowSource;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.stream.Collectors;
 /** Lists the rows that need an operator's attention. */
 public final class ProblemRows {
   private static final int RANGE_ROW_COUNT = 10_000;
+  private static final int VIOLATION_COUNT_MAX = 100_000;
 
   private ProblemRows() {}
 
@@ -53,6 +56,39 @@ public final class ProblemRows {
               : rows);
       start = range.end();
     } while (!start.isEmpty());
+    if (problem == RowProblem.FAILED && !layout.table().isRolledBack()) {
+      listViolatingRows(session, layout, onPage);
+    }
+  }
+
+  private static void listViolatingRows(
+      SqlSession session, ShapeLayout layout, Consumer<List<RowSource.ProblemRow>> onPage) {
+    for (Map.Entry<String, String> object :
+        session.queryRows(
+            "SELECT final_name, violation FROM twoshape.new_objects WHERE %s AND NOT is_built AND violation IS NOT NULL"
+                .formatted(NewObjects.formatFilter(layout)),
+            row -> Map.entry(row.getString(1), row.getString(2)))) {
+      // Duplicates can be anywhere, so this query scans the whole table.
+      session.setTimeout(Duration.ZERO);
+      onPage.accept(
+          listViolatingKeys(session, layout, object.getValue(), VIOLATION_COUNT_MAX).stream()
+              .map(key -> new RowSource.ProblemRow(key, null, "it violates " + object.getKey()))
+              .toList());
+    }
+  }
+
+  /** Returns the keys of converted rows that meet {@code violation}. */
+  static List<String> listViolatingKeys(
+      SqlSession session, ShapeLayout layout, String violation, int rowCountMax) {
+    return session.queryTexts(
+        "SELECT twoshape.query_texts(?)",
+        "SELECT %s::text FROM %s WHERE NOT %s AND %s LIMIT %s"
+            .formatted(
+                layout.stored().formatJsonKey("t"),
+                layout.stored().formatSource(),
+                layout.formatUnconvertedCondition(),
+                violation,
+                rowCountMax));
   }
 
   private static List<RowSource.ProblemRow> addRefinementMismatches(
@@ -76,11 +112,12 @@ public final class ProblemRows {
   }
 
   private static String formatRejection(ShapeLayout layout) {
-    return " WHEN %s AND %s IN (SELECT queue.key FROM twoshape.queue WHERE starts_with(queue.failure, %s)) THEN 'a constraint of the table rejects any update of this row'"
+    return " WHEN %s AND %s IN (SELECT queue.key FROM twoshape.queue WHERE starts_with(queue.failure, %s) AND %s) THEN 'a constraint of the table rejects any update of this row'"
         .formatted(
             layout.formatUnconvertedCondition(),
             layout.stored().formatQueueKey("t"),
-            Sql.quoteText(RowConverter.UPDATE_FAILURE));
+            Sql.quoteText(RowConverter.UPDATE_FAILURE),
+            layout.formatQueueFilter());
   }
 
   private static String formatCondition(

@@ -9,7 +9,7 @@ import java.util.UUID;
  * It is valid for one server and one filter. An entry that becomes pending needs a new id.
  */
 final class QueueCursor {
-  private static final int ENTRY_COUNT_MAX = 200;
+  static final int ENTRY_COUNT_MAX = 200;
   private static final String FIRST_ID = new UUID(0, 0).toString();
 
   private String startId = FIRST_ID;
@@ -21,12 +21,12 @@ final class QueueCursor {
   }
 
   /** Returns the ids of some pending entries. It returns each again until the entry is deleted. */
-  List<String> readEntryIds(SqlSession session, long attempt, List<String> keyNames) {
+  List<String> readEntryIds(SqlSession session, long attempt, int tableId, List<String> keyNames) {
     return session
         .queryRows(
             """
             SELECT start_id, open_ids::text[], entry_ids::text[]
-            FROM twoshape.read_queue(?, ?, ?, ?::uuid, ?::bigint[])
+            FROM twoshape.read_queue(?, ?, ?, ?, ?::uuid, ?::bigint[])
             """,
             row -> {
               startId = row.getString(1);
@@ -34,6 +34,7 @@ final class QueueCursor {
               return SqlSession.readTexts(row, 3);
             },
             attempt,
+            tableId,
             keyNames,
             ENTRY_COUNT_MAX,
             startId,

@@ -14,15 +14,21 @@ import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import io.twoshape.postgres.work.WorkReport.Readiness;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Converts the rows of twoshape.queue, and finds out when the target shape may open. */
 final class QueueWorker extends Reconciler {
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
-  private static final Duration REFINEMENT_INTERVAL = Duration.ofMillis(10);
+
+  /** The entries of this time share a batch, whose statements cost as much as 20 rows. */
+  private static final Duration REFINEMENT_INTERVAL = Duration.ofMillis(50);
+
   private static final Duration INSTALLATION_INTERVAL = Duration.ofMillis(50);
 
   /** The interval is this fraction of the time since the last entry. */
@@ -31,16 +37,12 @@ final class QueueWorker extends Reconciler {
   /** A statement that reads the whole queue is followed by a break of this many times its time. */
   private static final int SCAN_BREAK_FACTOR = 10;
 
-  /** Autovacuum comes only once a minute, and some clients' writes read the whole queue. */
-  private static final int VACUUM_ENTRY_COUNT = 5000;
-
   private final Supplier<Progress> progress;
   private volatile Readiness readiness = Readiness.UNKNOWN;
-  private final LayoutCache layouts;
-  private final QueueCursor cursor = new QueueCursor();
-  private List<Object> cursorScope = List.of();
-  private int removedCount;
-  private long vacuumDueNanos = System.nanoTime();
+  private final LayoutCache layoutCache;
+  private final Map<Integer, TableQueue> queuesByTableId = new HashMap<>();
+  private final AtomicLong removedCount = new AtomicLong();
+
   private long readinessDueNanos = System.nanoTime();
   private long lastEntryNanos = System.nanoTime();
   private Site lastSite = Site.A;
@@ -51,11 +53,15 @@ final class QueueWorker extends Reconciler {
   QueueWorker(ShardTerm term, Supplier<Progress> progress, LongSupplier databaseVersion) {
     super(term, Duration.ofMinutes(1));
     this.progress = progress;
-    layouts = new LayoutCache(databaseVersion);
+    layoutCache = new LayoutCache(databaseVersion);
   }
 
   Readiness getReadiness() {
     return readiness;
+  }
+
+  long getRemovedCount() {
+    return removedCount.get();
   }
 
   @Override
@@ -64,21 +70,22 @@ final class QueueWorker extends Reconciler {
       return convertBatch(orders);
     } catch (DatabaseException e) {
       // A server that has failed over has other transaction ids.
-      cursor.rewind();
+      queuesByTableId.clear();
       throw e;
     }
   }
 
   private Duration convertBatch(Orders orders) {
     Epoch epoch = orders.epoch();
-    Table table = orders.findMigratingTable().orElse(null);
-    if (table == null) {
+    List<Table> tables = orders.listMigratingTables();
+    if (tables.isEmpty()) {
       closeSessions();
       return IDLE_DELAY;
     }
     // The scan queues the rows that it skips, so its state is read before the queue.
     Progress scan = progress.get();
-    if (epoch.sealed() || scan.attempt() != Objects.requireNonNull(table.migration()).attempt()) {
+    if (epoch.sealed()
+        || scan.attempt() != Objects.requireNonNull(tables.getFirst().migration()).attempt()) {
       readiness = Readiness.UNKNOWN;
       return IDLE_DELAY;
     }
@@ -87,59 +94,51 @@ final class QueueWorker extends Reconciler {
       closeSessions();
     }
     SqlSession session = getSession(epoch.primarySite());
-    ShapeLayout layout = layouts.findLayout(session, table).orElse(null);
-    if (layout == null) {
+    List<ShapeLayout> layouts = layoutCache.findLayouts(session, tables).orElse(null);
+    if (layouts == null) {
       return INSTALLATION_INTERVAL;
     }
     if (readiness.epoch() != epoch.number()) {
       horizon = "";
     }
     long startNanos = System.nanoTime();
-    RowConverter converter = new RowConverter(layout, term.formatFence(epoch));
-    int entryCount =
-        orders.work().paused() || !layout.needsConversion()
-            ? 0
-            : converter.convertQueuedRows(session, readEntryIds(session, layout, epoch));
-    removedCount += entryCount;
-    lastEntryNanos = entryCount > 0 ? startNanos : lastEntryNanos;
-    if (removedCount > VACUUM_ENTRY_COUNT && startNanos - vacuumDueNanos >= 0) {
-      removedCount = 0;
-      long vacuumStartNanos = System.nanoTime();
-      session.execute("VACUUM (SKIP_LOCKED) twoshape.queue");
-      vacuumDueNanos = computeBreakEnd(vacuumStartNanos);
+    String fence = term.formatFence(epoch);
+    int entryCount = 0;
+    boolean metLockedParent = false;
+    for (ShapeLayout layout : layouts) {
+      if (!orders.work().paused() && layout.needsConversion()) {
+        TableQueue queue =
+            queuesByTableId.computeIfAbsent(layout.table().id(), _ -> new TableQueue());
+        entryCount += queue.convertBatch(session, layout, epoch, fence);
+        metLockedParent |= queue.pollLockedParent();
+      }
     }
+    removedCount.addAndGet(entryCount);
+    lastEntryNanos = entryCount > 0 ? startNanos : lastEntryNanos;
     if (epoch.phase() == Phase.EXPAND && startNanos - readinessDueNanos >= 0) {
       long checkStartNanos = System.nanoTime();
       readiness =
           new Readiness(
               epoch.number(),
               scan.scanned()
-                  ? checkReadiness(session, layout, epoch)
+                  ? checkReadiness(session, layouts, epoch)
                   : scan.scannedCount() + " rows have been converted so far");
       readinessDueNanos = computeBreakEnd(checkStartNanos);
     }
-    if (entryCount > 1) {
+    if (entryCount >= QueueCursor.ENTRY_COUNT_MAX / 2) {
       return Duration.ZERO;
     }
     // The server logs each such attempt as an error.
-    if (converter.hasMetLockedParent()) {
+    if (metLockedParent) {
       return IDLE_INTERVAL;
     }
     // A long list of failed rows makes each poll expensive.
-    return (layout.listTranslations().stream().anyMatch(Translation::isDeferred)
+    return (layouts.stream()
+                .flatMap(layout -> layout.listTranslations().stream())
+                .anyMatch(Translation::isDeferred)
             ? computePollInterval()
             : IDLE_INTERVAL)
         .plusNanos(epoch.phase() == Phase.EXPAND ? 4 * (System.nanoTime() - startNanos) : 0);
-  }
-
-  private List<String> readEntryIds(SqlSession session, ShapeLayout current, Epoch epoch) {
-    List<String> keyNames = current.stored().listQueueKeyNames();
-    List<Object> scope = List.of(epoch.number(), keyNames);
-    if (!scope.equals(cursorScope)) {
-      cursor.rewind();
-      cursorScope = scope;
-    }
-    return cursor.readEntryIds(session, current.migration().attempt(), keyNames);
   }
 
   private static long computeBreakEnd(long startNanos) {
@@ -156,13 +155,14 @@ final class QueueWorker extends Reconciler {
             IDLE_INTERVAL.toNanos()));
   }
 
-  private String checkReadiness(SqlSession session, ShapeLayout current, Epoch epoch) {
+  /** Deletes the table's obsolete entries, and returns why the others hold the target shape. */
+  private List<String> listEntryBlockers(SqlSession session, ShapeLayout current, Epoch epoch) {
     String unconverted = current.formatUnconvertedEntryCondition();
     String obsolete =
         "FROM twoshape.queue WHERE attempt < "
             + current.migration().attempt()
             + " AND written_fields IS NULL OR failure IS NOT NULL AND "
-            + current.stored().formatEntryFilter()
+            + current.formatEntryFilter()
             + " AND NOT "
             + unconverted;
     if (session.queryBoolean("SELECT EXISTS (SELECT " + obsolete + ")")) {
@@ -173,23 +173,27 @@ final class QueueWorker extends Reconciler {
               + " LIMIT 10000)");
       horizon = "";
     }
-    List<String> blockers =
-        session.queryRows(
-            "SELECT count(DISTINCT key), min(key::text), failure FROM twoshape.queue WHERE "
-                + unconverted
-                + " GROUP BY failure ORDER BY failure",
-            row ->
-                row.getString(3) == null
-                    ? row.getLong(1)
-                        + " rows are locked by open transactions, such as "
-                        + row.getString(2)
-                    : "the plan cannot translate "
-                        + new FailedRows(
-                                row.getLong(1), List.of(row.getString(2)), row.getString(3))
-                            .formatSummary());
-    if (!blockers.isEmpty()) {
-      horizon = "";
-      return blockers.getFirst();
+    return session.queryRows(
+        "SELECT count(DISTINCT key), min(key::text), failure FROM twoshape.queue WHERE "
+            + unconverted
+            + " GROUP BY failure ORDER BY failure",
+        row ->
+            row.getString(3) == null
+                ? row.getLong(1)
+                    + " rows are locked by open transactions, such as "
+                    + row.getString(2)
+                : "the plan cannot translate "
+                    + new FailedRows(row.getLong(1), List.of(row.getString(2)), row.getString(3))
+                        .formatSummary());
+  }
+
+  private String checkReadiness(SqlSession session, List<ShapeLayout> layouts, Epoch epoch) {
+    for (ShapeLayout layout : layouts) {
+      List<String> blockers = listEntryBlockers(session, layout, epoch);
+      if (!blockers.isEmpty()) {
+        horizon = "";
+        return layout.plan().locateMessage(blockers.getFirst());
+      }
     }
     if (horizon.isEmpty()) {
       horizon = session.queryTexts("SELECT pg_current_xact_id()::xid").getFirst();

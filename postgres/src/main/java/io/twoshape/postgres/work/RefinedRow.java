@@ -16,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 record RefinedRow(String key, boolean unparsed, boolean valid) {
   static List<RefinedRow> checkRows(
       SqlSession session, ShapeLayout layout, Translation translation, KeyRange range) {
+    return range.splitBySize(session, translation.listColumns()).stream()
+        .flatMap(part -> checkPart(session, layout, translation, part).stream())
+        .toList();
+  }
+
+  private static List<RefinedRow> checkPart(
+      SqlSession session, ShapeLayout layout, Translation translation, KeyRange range) {
     return session.queryRows(
         "SELECT %s, t.%s IS DISTINCT FROM %s, %s, %s %s"
             .formatted(

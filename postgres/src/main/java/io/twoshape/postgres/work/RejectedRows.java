@@ -16,8 +16,8 @@ final class RejectedRows {
     this.databaseVersion = databaseVersion;
   }
 
-  /** Queues the rejected rows again, if the table's constraints may have changed. */
-  void retryRows(SqlSession session, ShapeLayout layout, String fence) {
+  /** Queues the rejected rows again, if the tables' constraints may have changed. */
+  void retryRows(SqlSession session, List<ShapeLayout> layouts, String fence) {
     long version = databaseVersion.getAsLong();
     if (version == checkedVersion) {
       return;
@@ -25,10 +25,10 @@ final class RejectedRows {
     List<String> constraints =
         session.queryTexts(
             """
-            SELECT DISTINCT objid FROM twoshape.list_partition_tree(?::regclass) AS relation
+            SELECT DISTINCT objid FROM unnest(?::regclass[]) AS table_id, twoshape.list_partition_tree(table_id) AS relation
             JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relation ORDER BY 1
             """,
-            layout.stored().quoteName());
+            layouts.stream().map(layout -> layout.stored().quoteName()).toList());
     if (!constraints.equals(constraintIds)
         && session.queryBoolean(
             "SELECT EXISTS (SELECT FROM twoshape.queue WHERE starts_with(failure, ?))",

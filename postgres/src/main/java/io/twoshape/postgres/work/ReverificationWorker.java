@@ -76,23 +76,24 @@ final class ReverificationWorker extends Reconciler {
       }
       return Duration.ZERO;
     }
-    compareRound(orders, candidates.element());
+    compareRound(candidates.element());
     // A table that is invalidated all the time must not be scanned without a break.
     return candidates.isEmpty() ? INTERVAL : Duration.ZERO;
   }
 
-  private void compareRound(Orders orders, Candidate candidate) throws InterruptedException {
+  private void compareRound(Candidate candidate) throws InterruptedException {
     if (run == null) {
       run =
           new VerificationRun(
               primarySite,
+              term.orders(),
               this::getSession,
-              new Checkpoint("reverification", candidate.toString(), term.term()),
-              null,
+              new Checkpoint("reverification", candidate.toString(), term),
+              List.of(),
               List.of(candidate.primary().name()));
     }
     if (!run.isDone()) {
-      run.runRound(BulkWorker.createVerificationWorkers(orders));
+      run.runRound();
     }
     String mismatch = run.getFindings().mismatch();
     if (!mismatch.isEmpty()) {
@@ -145,7 +146,7 @@ final class ReverificationWorker extends Reconciler {
   }
 
   private Map<String, TableState> readStates(Site site) {
-    return getSession(site)
+    return getSharedSession(site)
         .queryRows(
             "SELECT table_name, current_fingerprint, is_verified FROM twoshape.list_fingerprints()",
             row -> new TableState(row.getString(1), row.getString(2), row.getBoolean(3)))

@@ -33,11 +33,11 @@ final class RollbackRepairWorker extends Reconciler {
     if (!epoch.sealed()
         && !orders.work().paused()
         && epoch.tables().stream().anyMatch(Table::isRolledBack)) {
-      SqlSession session = getSession(epoch.primarySite());
+      SqlSession session = getSharedSession(epoch.primarySite());
       for (ShapeLayout layout : ShapeLayout.listInstalled(session, epoch)) {
         long bypassCount = new BypassRecord(layout).queryBypassCount(session);
         if (layout.table().isRolledBack() && bypassCount > 0 && !StampUpgrade.isPending(layout)) {
-          return repairRange(session, layout, epoch, bypassCount);
+          return repairRange(getSession(epoch.primarySite()), layout, epoch, bypassCount);
         }
       }
     }

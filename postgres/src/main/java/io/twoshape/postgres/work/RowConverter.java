@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +46,16 @@ final class RowConverter {
    */
   private static final int ID_COLUMN_COUNT = 3;
 
+  /** A batch holds its row locks for about 20 ms. */
+  private static final int BATCH_ROW_COUNT = 400;
+
+  /** Each row is looked up by itself, so one plan serves every batch. */
+  private static final String PLANNER_SETTINGS =
+      """
+      SELECT set_config('plan_cache_mode', 'force_generic_plan', true), set_config('enable_seqscan', 'off', true),
+        set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true);
+      """;
+
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String CHECK_VIOLATION = "23514";
   private static final String INVALID_XMIN = "0";
@@ -57,7 +68,8 @@ final class RowConverter {
   private final ShapeLayout layout;
   private final String fence;
   private final List<Translation> deferred;
-  private volatile boolean metLockedParent;
+  private final AtomicBoolean metLockedParent = new AtomicBoolean();
+  private volatile @Nullable ForeignKeyChecks keptKeyChecks;
 
   /** Every update runs after the statement {@code fence}, in the same transaction. */
   RowConverter(ShapeLayout layout, String fence) {
@@ -67,18 +79,65 @@ final class RowConverter {
   }
 
   Counts convertRange(SqlSession session, KeyRange range) {
-    List<RowUpdate> rows =
-        session.queryRows(
-            formatSelectList("NULL::jsonb", "'{}'")
-                + " "
-                + range.formatClauses()
-                + " AND (%s OR %s)"
-                    .formatted(
-                        layout.formatUnconvertedCondition(),
-                        new RowStamp(layout).formatUntranslatedCondition()),
-            this::refineRow,
-            range.listParameters());
-    return new Counts(rows.size(), updateRows(session, rows));
+    long rowCount = 0;
+    long lostRaceCount = 0;
+    for (KeyRange part : range.splitBySize(session, listDeferredSources())) {
+      List<RowUpdate> rows =
+          session.queryRows(
+              "%s %s AND %s"
+                  .formatted(
+                      formatSelectList("NULL::jsonb", "'{}'"),
+                      part.formatClauses(),
+                      formatPendingCondition()),
+              this::refineRow,
+              part.listParameters());
+      rowCount += rows.size();
+      for (List<RowUpdate> batch : Lists.partition(rows, BATCH_ROW_COUNT)) {
+        lostRaceCount += updateRows(session, batch);
+      }
+    }
+    return new Counts(rowCount, lostRaceCount);
+  }
+
+  /** Returns the condition that a scan must convert row t. */
+  String formatPendingCondition() {
+    return "(%s OR %s)"
+        .formatted(
+            layout.formatUnconvertedCondition(),
+            new RowStamp(layout).formatUntranslatedCondition());
+  }
+
+  /** An update fails if the table has got a key, so only checks of no key can be kept. */
+  ForeignKeyChecks getKeyChecks(SqlSession session) {
+    ForeignKeyChecks checks = keptKeyChecks;
+    if (checks == null) {
+      checks = new ForeignKeyChecks(session, layout);
+      keptKeyChecks = checks.isEmpty() ? checks : null;
+    }
+    return checks;
+  }
+
+  /**
+   * Returns the statements that precede an update. The replica role skips the application's
+   * triggers. A crash that loses this commit also loses the later one of the progress.
+   */
+  String formatPreamble(ForeignKeyChecks keyChecks) {
+    return fence
+        + UpdateGuards.EXEMPTION
+        + """
+        SELECT twoshape.try_setting('session_replication_role', 'replica');
+        SET LOCAL synchronous_commit = off;
+        """
+        + PLANNER_SETTINGS
+        + keyChecks.formatSettings();
+  }
+
+  static boolean isRowError(DatabaseException error) {
+    return error.getSqlState().matches(ROW_ERROR_STATES);
+  }
+
+  private List<CatalogColumn> listDeferredSources() {
+    return deferred.stream().map(translation -> translation.sources().getFirst()).toList();
   }
 
   /** Converts the rows of {@code entryIds}, and returns how many entries that removed. */
@@ -88,26 +147,34 @@ final class RowConverter {
     }
     List<RowUpdate> rows =
         session.queryRows(
-            """
-            %s FROM (
+            PLANNER_SETTINGS
+                + """
+            SELECT * FROM (%s, sum(%s) OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS twoshape_offset FROM (
               SELECT key, array_agg(DISTINCT id) AS ids, jsonb_object_agg(name, value ORDER BY value -> 0) FILTER (WHERE name IS NOT NULL) AS written_fields
               FROM (SELECT * FROM twoshape.queue WHERE id = ANY (?::uuid[])) AS entries
               LEFT JOIN jsonb_each(written_fields) AS translation (name, value) ON true GROUP BY key) AS queue
-            LEFT JOIN LATERAL (SELECT xmin, * FROM %s WHERE %s OFFSET 0) AS t ON true
+            LEFT JOIN LATERAL (SELECT xmin, * FROM %s WHERE %s OFFSET 0) AS t ON true) AS queued_rows
+            WHERE coalesce(twoshape_offset, 0) <= %s
             """
-                .formatted(
-                    formatSelectList("queue.written_fields", "queue.ids"),
-                    layout.stored().formatSource(),
-                    layout.stored().formatKeyMatch("queue.key")),
+                    .formatted(
+                        formatSelectList("queue.written_fields", "queue.ids"),
+                        KeyRange.formatSize(listDeferredSources()),
+                        layout.stored().formatSource(),
+                        layout.stored().formatKeyMatch("queue.key"),
+                        KeyRange.FETCHED_BYTES_MAX),
             this::refineRow,
             entryIds);
     return rows.stream().mapToInt(row -> row.entryIds().size()).sum()
         - (int) updateRows(session, rows);
   }
 
-  /** Returns whether a row was queued again because the parent of its foreign key was locked. */
-  boolean hasMetLockedParent() {
-    return metLockedParent;
+  /** Returns whether a locked parent has made it queue a row again, since the last call. */
+  boolean pollLockedParent() {
+    return metLockedParent.getAndSet(false);
+  }
+
+  boolean isFor(ShapeLayout otherLayout, String otherFence) {
+    return layout.equals(otherLayout) && fence.equals(otherFence);
   }
 
   private String formatSelectList(String writtenFields, String entryIds) {
@@ -183,12 +250,12 @@ final class RowConverter {
                 Stream.of(rows.stream().flatMap(row -> row.entryIds().stream()).toList()))
             .toArray();
     try {
-      return session.queryLong(
-          fence + UpdateGuards.EXEMPTION + formatUpdate(new ForeignKeyChecks(session, layout)),
-          arrays);
+      ForeignKeyChecks keyChecks = getKeyChecks(session);
+      return session.queryLong(formatPreamble(keyChecks) + formatUpdate(keyChecks), arrays);
     } catch (DatabaseException e) {
+      keptKeyChecks = null;
       boolean isLocked = e.getSqlState().equals(LOCK_NOT_AVAILABLE);
-      if (!isLocked && !e.getSqlState().matches(ROW_ERROR_STATES)) {
+      if (!isLocked && !isRowError(e)) {
         throw e;
       }
       if (rows.size() > 1) {
@@ -202,7 +269,7 @@ final class RowConverter {
         if (INVALID_XMIN.equals(values.set(1, INVALID_XMIN))) {
           throw e;
         }
-        metLockedParent = true;
+        metLockedParent.set(true);
         return updateRows(session, List.of(new RowUpdate(List.of(values), first.entryIds())));
       }
       if (first.alternatives().size() > 1) {
@@ -215,7 +282,7 @@ final class RowConverter {
       }
       session.execute(
           fence
-              + "DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[]); SELECT twoshape.enqueue_row(?, ?::jsonb, ?, NULL)",
+              + "DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[]); SELECT twoshape.enqueue_row(?, ?::jsonb, ?, NULL, ?)",
           first.entryIds(),
           layout.migration().attempt(),
           first.alternatives().getFirst().getFirst(),
@@ -223,7 +290,8 @@ final class RowConverter {
               + e.getSqlState()
               + (e.getSqlState().equals(CHECK_VIOLATION)
                   ? "; correct the row, or drop the CHECK and add it as NOT VALID from dual-shape on"
-                  : ""));
+                  : ""),
+          layout.table().id());
       return 0;
     }
   }
@@ -260,12 +328,7 @@ final class RowConverter {
       }
     }
     List<CatalogColumn> key = layout.stored().key();
-    // The replica role skips the application's triggers. A crash that loses this commit also loses
-    // the later one of the progress.
     return """
-        SELECT set_config('session_replication_role', 'replica', false)
-        WHERE current_setting('session_replication_role') <> 'replica' AND has_parameter_privilege('session_replication_role', 'SET');
-        %11$s SET LOCAL synchronous_commit = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_seqscan = off;
         WITH batch (key, version, written_fields%1$s) AS (
           SELECT * FROM unnest(?::jsonb[], ?::xid[], ?::jsonb[]%2$s) AS item (key, version) WHERE version IS NOT NULL),
         unchanged AS (SELECT batch.*, t.* FROM batch, LATERAL (
@@ -274,7 +337,7 @@ final class RowConverter {
           WHERE ((leaf_id, row_id) IN (SELECT leaf_id, twoshape.lock_rows(leaf_id, array_agg(row_id)) FROM unchanged GROUP BY leaf_id)) IS TRUE),
         updated AS (UPDATE %3$s SET %5$s FROM locked AS batch WHERE (%8$s) = (%9$s) RETURNING batch.key%10$s),
         dequeued AS (DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[])),
-        queued AS (INSERT INTO twoshape.queue (attempt, key, written_fields) SELECT %6$s, key, written_fields FROM batch WHERE key NOT IN (SELECT key FROM updated) RETURNING 1)
+        queued AS (INSERT INTO twoshape.queue (attempt, key, written_fields, table_number) SELECT %6$s, key, written_fields, %11$s FROM batch WHERE key NOT IN (SELECT key FROM updated) RETURNING 1)
         SELECT count(*), twoshape.raise_if_present(coalesce(twoshape.find_disabled_trigger(%7$s), twoshape.find_fired_trigger(%7$s))) FROM queued
         """
         .formatted(
@@ -288,6 +351,6 @@ final class RowConverter {
             CatalogColumn.formatReferences("t", key),
             Sql.formatList(key, column -> ShapeLayout.COLUMN_PREFIX + "key_" + key.indexOf(column)),
             keyChecks.formatChecks(),
-            keyChecks.formatSettings());
+            layout.table().id());
   }
 }

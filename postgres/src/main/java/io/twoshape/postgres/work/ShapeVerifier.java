@@ -5,6 +5,7 @@ import io.twoshape.postgres.shape.Translation;
 import io.twoshape.postgres.shape.TranslationFunctions;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that the two shapes of each row agree, and counts the lossy and the unparsed rows. */
@@ -12,6 +13,18 @@ final class ShapeVerifier {
   private ShapeVerifier() {}
 
   static Findings checkRange(SqlSession session, ShapeLayout layout, KeyRange range) {
+    return checkRange(
+        session, layout, range, RangeSummary.querySummary(session, layout, range, false));
+  }
+
+  static Findings checkRange(
+      SqlSession session, ShapeLayout layout, KeyRange range, Optional<RangeSummary> summary) {
+    return summary
+        .flatMap(RangeSummary::findings)
+        .orElseGet(() -> inspectRows(session, layout, range));
+  }
+
+  private static Findings inspectRows(SqlSession session, ShapeLayout layout, KeyRange range) {
     String schema = ShapeLayout.formatFunctionSchema(layout.table());
     Findings findings =
         session
@@ -32,7 +45,10 @@ final class ShapeVerifier {
                         range.formatClauses()),
                 row ->
                     new Findings(
-                        row.getLong(1), 0, row.getLong(2), describeMismatch(row.getString(3))),
+                        row.getLong(1),
+                        0,
+                        row.getLong(2),
+                        describeMismatch(layout, row.getString(3))),
                 range.listParameters())
             .getFirst();
     return layout.listTranslations().stream()
@@ -41,14 +57,17 @@ final class ShapeVerifier {
         .map(
             row ->
                 new Findings(
-                    0, row.unparsed() ? 1 : 0, 0, describeMismatch(row.valid() ? null : row.key())))
+                    0,
+                    row.unparsed() ? 1 : 0,
+                    0,
+                    describeMismatch(layout, row.valid() ? null : row.key())))
         .reduce(findings, Findings::add);
   }
 
-  private static String describeMismatch(@Nullable String key) {
+  private static String describeMismatch(ShapeLayout layout, @Nullable String key) {
     return key == null
         ? ""
-        : "the shapes of row "
+        : layout.plan().locateMessage("the shapes of row ")
             + key
             + " disagree ('migrate rows --failed' lists such rows, and 'migrate amend' with the same plan, in phase expand, converts every row again)";
   }

@@ -3,6 +3,7 @@ package io.twoshape.postgres.work;
 import com.google.common.hash.Hashing;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.catalog.CatalogTable;
+import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.EnumMap;
@@ -23,9 +24,17 @@ final class TableComparison {
   private final VerificationRun.Sessions sessions;
   private final String name;
   private final Map<Site, String> fingerprints = new EnumMap<>(Site.class);
+  private final @Nullable ShapeLayout layout;
   private @Nullable CatalogTable table;
+  private boolean startedAgain;
 
-  TableComparison(Site primarySite, VerificationRun.Sessions sessions, String name) {
+  /** With the table's {@code layout}, it checks the rows' shapes too. */
+  TableComparison(
+      Site primarySite,
+      VerificationRun.Sessions sessions,
+      String name,
+      @Nullable ShapeLayout layout) {
+    this.layout = layout;
     this.primarySite = primarySite;
     this.sessions = sessions;
     this.name = name;
@@ -40,7 +49,7 @@ final class TableComparison {
    * Compares the rows after {@code cursor}, which is empty or a round's end, possibly of an earlier
    * term. It starts again if that round had other fingerprints.
    */
-  RangeWorkers.Round<Findings> runRound(RangeWorkers workers, List<String> cursor)
+  RangeWorkers.Round<Findings> runRound(RangeWorkers<Findings> workers, List<String> cursor)
       throws InterruptedException {
     try {
       if (table == null) {
@@ -51,13 +60,19 @@ final class TableComparison {
       }
       String prefix = Hashing.sha256().hashUnencodedChars(fingerprints.toString()).toString();
       boolean continues = !cursor.isEmpty() && cursor.getFirst().equals(prefix);
+      startedAgain = !continues;
       RangeWorkers.Round<Findings> round =
           compareRows(table, workers, continues ? cursor.subList(1, cursor.size()) : List.of());
+      boolean isEqual =
+          round.results().stream().allMatch(findings -> findings.mismatch().isEmpty());
+      if (!isEqual) {
+        recordMismatch();
+      }
       if (!round.end().isEmpty()) {
         return new RangeWorkers.Round<>(
             round.results(), Stream.concat(Stream.of(prefix), round.end().stream()).toList());
       }
-      if (round.results().stream().allMatch(findings -> findings.mismatch().isEmpty())) {
+      if (isEqual) {
         fingerprints.forEach(this::recordFingerprint);
       }
       return round;
@@ -70,6 +85,11 @@ final class TableComparison {
     }
   }
 
+  /** Returns whether the last round began at the table's first row. */
+  boolean hasStartedAgain() {
+    return startedAgain;
+  }
+
   /** Returns null if the table has left the stream at the primary. */
   private @Nullable CatalogTable startComparison() throws InterruptedException {
     for (Site site : List.of(primarySite, primarySite.getOther())) {
@@ -77,7 +97,10 @@ final class TableComparison {
           sessions
               .getSession(site, 0)
               .queryTexts(
-                  "SELECT current_fingerprint FROM twoshape.list_fingerprints(coalesce(to_regclass(?)::oid, 0))",
+                  """
+                  SELECT twoshape.check_dropped_objects();
+                  SELECT current_fingerprint FROM twoshape.list_fingerprints(coalesce(to_regclass(?)::oid, 0))
+                  """,
                   name);
       if (values.isEmpty() && site == primarySite) {
         return null;
@@ -103,13 +126,15 @@ final class TableComparison {
   }
 
   private RangeWorkers.Round<Findings> compareRows(
-      CatalogTable current, RangeWorkers workers, List<String> start) throws InterruptedException {
+      CatalogTable current, RangeWorkers<Findings> workers, List<String> start)
+      throws InterruptedException {
     if (!current.key().isEmpty()) {
       return workers.runRound(
-          sessions.getSession(primarySite, 0),
+          index -> sessions.getSession(primarySite, index),
+          sessions.getSession(primarySite.getOther(), 0),
           current,
           start,
-          (index, range) -> createVerifier(index).compareRange(range));
+          (index, range) -> createVerifier(index).compareRange(range, layout));
     }
     int partIndex = start.isEmpty() ? 0 : Integer.parseInt(start.getFirst());
     int partCount = start.isEmpty() ? countParts(current) : Integer.parseInt(start.getLast());
@@ -126,11 +151,20 @@ final class TableComparison {
     return Math.toIntExact(rowCount / PART_ROW_COUNT + 1);
   }
 
+  /** A promotion must know of it after the loss of the primary site and its control nodes. */
+  private void recordMismatch() {
+    sessions
+        .getSession(primarySite.getOther(), 0)
+        .execute(
+            "UPDATE twoshape.verified_tables SET has_mismatch = true WHERE table_id = to_regclass(?)",
+            name);
+  }
+
   private void recordFingerprint(Site site, String fingerprint) {
     sessions
         .getSession(site, 0)
         .execute(
-            "INSERT INTO twoshape.verified_tables VALUES (?::regclass, ?) ON CONFLICT (table_id) DO UPDATE SET fingerprint = excluded.fingerprint, pending_fingerprint = NULL",
+            "INSERT INTO twoshape.verified_tables VALUES (?::regclass, ?) ON CONFLICT (table_id) DO UPDATE SET fingerprint = excluded.fingerprint, pending_fingerprint = NULL, has_mismatch = false",
             name,
             fingerprint);
   }

@@ -3,11 +3,14 @@ package io.twoshape.postgres.work;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.work.Checkpoint.Position;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,39 +23,70 @@ final class VerificationRun {
     SqlSession getSession(Site site, int workerIndex);
   }
 
-  /** Each other pass compares the table of its name between the sites. */
-  private static final String SHAPES_PASS = "";
+  /**
+   * A pass checks the shapes of {@code layout}, compares {@code comparedTable} between the sites,
+   * or does both in one scan.
+   */
+  private record Pass(@Nullable ShapeLayout layout, @Nullable String comparedTable) {
+    /** Returns the name by which a {@link Position} lists it. */
+    String formatName() {
+      return (layout == null ? "" : " " + layout.table().id() + " ")
+          + Objects.requireNonNullElse(comparedTable, "");
+    }
+  }
+
+  /** A range is long enough to make the round trip to the standby a small part of it. */
+  private static final RangeWorkers.RangeSize RANGE_SIZE =
+      new RangeWorkers.RangeSize(Duration.ofMillis(100), 4000, 16_000, true);
 
   private final Site site;
   private final Sessions sessions;
-  private final @Nullable ShapeLayout layout;
+  private final List<ShapeLayout> layouts;
+  private final List<String> allPasses;
   private final Checkpoint checkpoint;
-  private final List<Site> comparedSites;
+  private final RangeWorkers<Findings> workers;
   private Position position;
   private @Nullable TableComparison comparison;
   private String mismatch = "";
 
-  /** Checks the shapes of {@code layout}, if any, and the copies of {@code comparedTables}. */
+  /** Checks the shapes of {@code layouts}, and then the copies of {@code comparedTables}. */
   VerificationRun(
       Site site,
+      Supplier<Orders> orders,
       Sessions sessions,
       Checkpoint checkpoint,
-      @Nullable ShapeLayout layout,
+      List<ShapeLayout> layouts,
       List<String> comparedTables) {
     this.site = site;
+    workers = new RangeWorkers<>(orders, RANGE_SIZE);
     this.sessions = sessions;
     this.checkpoint = checkpoint;
-    this.layout = layout;
-    comparedSites = comparedTables.isEmpty() ? List.of() : List.of(Site.values());
+    this.layouts = layouts;
     SqlSession session = sessions.getSession(site, 0);
-    Position stored = checkpoint.findPosition(session, readDropCounts()).orElse(null);
-    if (stored == null) {
-      List<String> passes = new ArrayList<>(layout == null ? List.of() : List.of(SHAPES_PASS));
-      passes.addAll(comparedTables);
-      checkpoint.startScan(session, passes);
-      stored = new Position(passes, List.of(), Findings.NONE);
+    allPasses = new ArrayList<>(comparedTables);
+    for (ShapeLayout layout : layouts.reversed()) {
+      String name = session.queryTexts("SELECT " + layout.stored().formatId()).getFirst();
+      allPasses.addFirst(new Pass(layout, allPasses.remove(name) ? name : null).formatName());
     }
-    position = stored;
+    Position stored = checkpoint.findPosition(session).orElse(null);
+    if (stored == null) {
+      checkpoint.startScan(session, allPasses);
+    }
+    position = stored == null ? createFirstPosition() : stored;
+  }
+
+  private Position createFirstPosition() {
+    return new Position(List.copyOf(allPasses), List.of(), Findings.NONE);
+  }
+
+  private Pass parsePass(String name) {
+    for (ShapeLayout layout : layouts) {
+      String prefix = new Pass(layout, null).formatName();
+      if (name.startsWith(prefix)) {
+        return new Pass(layout, name.equals(prefix) ? null : name.substring(prefix.length()));
+      }
+    }
+    return new Pass(null, name);
   }
 
   Checkpoint getCheckpoint() {
@@ -73,10 +107,28 @@ final class VerificationRun {
   }
 
   /** A round that throws can be repeated. */
-  void runRound(RangeWorkers workers) throws InterruptedException {
+  void runRound() throws InterruptedException {
     List<String> passes = position.passes();
+    Pass pass = parsePass(passes.getFirst());
     RangeWorkers.Round<Findings> round =
-        passes.getFirst().equals(SHAPES_PASS) ? checkShapes(workers) : compareTable(workers);
+        pass.comparedTable() == null
+            ? checkShapes(Objects.requireNonNull(pass.layout()))
+            : compareTable(pass.comparedTable(), pass.layout());
+    if (pass.layout() != null && comparison != null) {
+      // The table has left the stream, and its shapes still need a check.
+      boolean hasLeftStream = round.results().isEmpty();
+      if (hasLeftStream) {
+        Collections.replaceAll(
+            allPasses, pass.formatName(), new Pass(pass.layout(), null).formatName());
+      }
+      // The findings include rows that this pass would count again, and those of the earlier
+      // passes.
+      if (hasLeftStream || (comparison.hasStartedAgain() && !position.cursor().isEmpty())) {
+        comparison = null;
+        position = createFirstPosition();
+        return;
+      }
+    }
     Findings findings = round.results().stream().reduce(position.findings(), Findings::add);
     mismatch = findings.mismatch();
     if (!mismatch.isEmpty()) {
@@ -88,32 +140,16 @@ final class VerificationRun {
       comparison = null;
     }
     position = new Position(List.copyOf(passes), round.end(), findings);
-    checkpoint.storePosition(sessions.getSession(site, 0), position, readDropCounts());
+    checkpoint.storePosition(sessions.getSession(site, 0), position);
   }
 
-  /**
-   * A trigger or an index can make the sites differ. If one was created and dropped while there was
-   * no leader, only these counts show it.
-   */
-  private String readDropCounts() {
-    return comparedSites.stream()
-        .flatMap(
-            each ->
-                sessions
-                    .getSession(each, 0)
-                    .queryTexts(
-                        "SELECT pg_stat_get_tuples_deleted(unnest('{pg_trigger, pg_index}'::regclass[]))")
-                    .stream())
-        .collect(Collectors.joining(" "));
-  }
-
-  private RangeWorkers.Round<Findings> checkShapes(RangeWorkers workers)
-      throws InterruptedException {
-    ShapeLayout shapes = Objects.requireNonNull(layout);
+  private RangeWorkers.Round<Findings> checkShapes(ShapeLayout shapes) throws InterruptedException {
     // The comparisons count the rows, if there are any.
-    boolean countsRows = position.passes().size() == 1;
+    boolean countsRows =
+        allPasses.stream().allMatch(name -> parsePass(name).comparedTable() == null);
     return workers.runRound(
-        sessions.getSession(site, 0),
+        index -> sessions.getSession(site, index),
+        null,
         shapes.stored(),
         position.cursor(),
         (index, range) -> {
@@ -125,10 +161,10 @@ final class VerificationRun {
         });
   }
 
-  private RangeWorkers.Round<Findings> compareTable(RangeWorkers workers)
+  private RangeWorkers.Round<Findings> compareTable(String name, @Nullable ShapeLayout layout)
       throws InterruptedException {
     if (comparison == null) {
-      comparison = new TableComparison(site, sessions, position.passes().getFirst());
+      comparison = new TableComparison(site, sessions, name, layout);
     }
     return comparison.runRound(workers, position.cursor());
   }

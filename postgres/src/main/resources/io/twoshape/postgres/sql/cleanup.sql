@@ -19,6 +19,12 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
      LIMIT 1))::regclass
 $$;
 
+-- Returns the table that was contracted with 'access: table', or null. A copy by LIKE has the comment, but no trigger.
+CREATE OR REPLACE FUNCTION twoshape.find_viewless_table(function_schema name) RETURNS regclass LANGUAGE sql STABLE AS $$
+  WITH tables AS MATERIALIZED (SELECT tgrelid FROM pg_trigger WHERE tgname = '!twoshape_retired_update' AND tgparentid = 0)
+  SELECT tgrelid::regclass FROM tables WHERE twoshape.read_contract_record(tgrelid) ->> 'view_schema' = function_schema
+$$;
+
 -- Returns the name that PostgreSQL 18 gives a NOT NULL constraint. It shortens the longer part first.
 CREATE OR REPLACE FUNCTION twoshape.format_not_null_name(table_name text, column_name text) RETURNS text
 LANGUAGE plpgsql IMMUTABLE AS $$

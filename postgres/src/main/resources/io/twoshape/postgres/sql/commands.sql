@@ -1,8 +1,5 @@
 -- The commands that steer one database. Each is one statement, so a frozen caller holds no lock.
 
--- Each promotion of a physical replica starts a new timeline. A copy of the files differs only in its start time, as a restarted server does.
-CREATE OR REPLACE FUNCTION twoshape.get_timeline() RETURNS text RETURN left(pg_walfile_name('0/1'), 8) || ' ' || extract(epoch FROM pg_postmaster_start_time());
-
 -- Lets a promoted or restarted server accept writes, unless it lacks the last handover.
 CREATE OR REPLACE FUNCTION twoshape.confirm_timeline(handover_epoch bigint) RETURNS void LANGUAGE sql AS $$
   INSERT INTO twoshape.timeline (id, table_id) SELECT twoshape.get_timeline(), 'twoshape.timeline'::regclass::oid FROM twoshape.control WHERE primary_since = handover_epoch
@@ -12,9 +9,24 @@ $$;
 -- A subscription's worker has no query.
 CREATE OR REPLACE FUNCTION twoshape.is_apply_worker() RETURNS boolean RETURN current_setting('session_replication_role') = 'replica' AND current_query() IS NULL;
 
+-- A confirmation lasts as long as the server runs, and so outlasts each plan. IMMUTABLE makes the planner evaluate it.
+CREATE OR REPLACE FUNCTION twoshape.was_timeline_confirmed() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN NOT EXISTS (SELECT FROM twoshape.timeline WHERE table_id = tableoid AND id <> twoshape.get_timeline());
+END $$;
+
+-- Each write statement of a move runs this, so one query accepts the usual case. It locks the fence before it reads.
 CREATE OR REPLACE FUNCTION twoshape.check_fence() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  IF twoshape.is_apply_worker() THEN
+  PERFORM FROM twoshape.fence
+  WHERE is_open AND twoshape.was_timeline_confirmed()
+    AND coalesce(pg_catalog.pg_sequence_last_value('twoshape.marker_generation'), 0) = 0
+    AND NOT EXISTS (SELECT FROM pg_catalog.pg_replication_origin WHERE NOT roname ^@ 'pg_')
+    AND NOT EXISTS (SELECT FROM pg_catalog.pg_subscription WHERE NOT subenabled)
+    AND pg_catalog.current_setting('is_superuser') = 'off';
+  IF FOUND THEN
+    RETURN NULL;
+  ELSIF twoshape.is_apply_worker() THEN
     RETURN NULL;
   ELSIF NOT (SELECT is_open FROM twoshape.fence) THEN
     RAISE 'this database is not the primary site' USING ERRCODE = 'read_only_sql_transaction';
@@ -30,6 +42,16 @@ BEGIN
   END LOOP;
   IF EXISTS (SELECT FROM pg_catalog.pg_replication_origin WHERE roname !~ '^pg_') THEN
     PERFORM twoshape.record_origins();
+  END IF;
+  IF EXISTS (SELECT FROM pg_catalog.pg_subscription JOIN pg_catalog.pg_subscription_rel ON srsubid = oid
+             WHERE NOT subenabled) THEN
+    PERFORM twoshape.record_free_origin();
+  ELSIF pg_catalog.has_function_privilege('pg_catalog.pg_replication_origin_session_is_setup()', 'EXECUTE') THEN
+    -- A superuser can also take the origin of an apply worker that is restarting.
+    PERFORM twoshape.record_free_origin() WHERE pg_catalog.pg_replication_origin_session_is_setup();
+  END IF;
+  IF pg_catalog.pg_sequence_last_value('twoshape.marker_generation') > 0 THEN
+    PERFORM twoshape.mark_commit();
   END IF;
   RETURN NULL;
 END $$;
@@ -52,6 +74,7 @@ BEGIN
   IF NOT FOUND THEN
     RAISE 'a command of term % and epoch % is stale', command_term, command_epoch;
   END IF;
+  PERFORM twoshape.select_event_triggers();
 END $$;
 
 -- Keeps the term and the epoch unchanged until the caller commits.
@@ -62,11 +85,14 @@ BEGIN
   IF NOT FOUND THEN
     RAISE 'a batch of term % and epoch % is not current', batch_term, batch_epoch USING ERRCODE = 'TS001';
   END IF;
+  PERFORM twoshape.select_event_triggers();
 END $$;
 
 CREATE OR REPLACE FUNCTION twoshape.run_script(script text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE script;
+  -- A drop that is reported late looks like one that no inspection has seen. See dropped-objects.sql.
+  PERFORM pg_stat_force_next_flush();
 END $$;
 
 -- pg_dump omits an extension's version and owner. This keeps each of them if the server allows it.
@@ -87,14 +113,16 @@ END $$;
 
 -- It also fires in the standby's apply worker, so both sites change between the same two writes.
 CREATE OR REPLACE FUNCTION twoshape.run_epoch_scripts() RETURNS trigger LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
+-- The standby's apply worker must read a plan's literals as the driver's session does.
+SET TimeZone = 'UTC' SET IntervalStyle = postgres AS $$
 DECLARE
   pending twoshape.epochs;
 BEGIN
   FOR pending IN SELECT epochs.* FROM twoshape.epochs, twoshape.control
                  WHERE number > script_epoch AND script <> '' ORDER BY number LOOP
     UPDATE twoshape.control SET script_epoch = pending.number;
-    EXECUTE pending.script;
+    PERFORM twoshape.run_script(pending.script);
   END LOOP;
   RETURN NULL;
 END $$;
@@ -103,11 +131,13 @@ FOR EACH ROW WHEN (NEW.script <> '') EXECUTE FUNCTION twoshape.run_epoch_scripts
 ALTER TABLE twoshape.epochs ENABLE ALWAYS TRIGGER run_scripts;
 
 CREATE OR REPLACE FUNCTION twoshape.set_serving(should_serve boolean) RETURNS void LANGUAGE sql AS $$
-  UPDATE twoshape.control SET is_serving = should_serve RETURNING pg_notify('twoshape', '')
+  UPDATE twoshape.control SET is_serving = should_serve RETURNING pg_notify('twoshape', '');
+  SELECT twoshape.notify_routers(CASE WHEN should_serve THEN 'open' ELSE 'seal' END, epoch) FROM twoshape.control
 $$;
 
-CREATE OR REPLACE FUNCTION twoshape.write_heartbeat() RETURNS void LANGUAGE sql AS $$
-  UPDATE twoshape.heartbeats SET number = number + 1 FROM twoshape.control WHERE identity LIKE '% at site ' || site || ' of %'
+CREATE OR REPLACE FUNCTION twoshape.write_heartbeat(handover_epoch bigint DEFAULT NULL) RETURNS void LANGUAGE sql AS $$
+  UPDATE twoshape.heartbeats SET number = number + 1, primary_since = coalesce(handover_epoch, heartbeats.primary_since)
+  FROM twoshape.control WHERE identity LIKE '% at site ' || site || ' of %'
 $$;
 
 -- At the primary, opens the database if it is sealed, and runs the epoch's script once.
@@ -128,11 +158,12 @@ BEGIN
       RAISE 'this database has not drained the seal of epoch %', handover_epoch - 1;
     END IF;
     SELECT * INTO STRICT seal FROM twoshape.epochs WHERE number = handover_epoch - 1;
-    -- A restart since the drain has reset the unlogged ones.
-    PERFORM twoshape.write_sequences(seal.sequences);
+    -- A restart since the drain has reset the unlogged ones, and has also ended the drain's session.
+    PERFORM twoshape.write_sequences(seal.sequences)
+    WHERE current_setting('twoshape.sequence_epoch', true) IS DISTINCT FROM seal.number::text;
     control.connect_roles := seal.connect_roles;
     -- A standby that misses this transaction must see a gap.
-    PERFORM twoshape.write_heartbeat();
+    PERFORM twoshape.write_heartbeat(handover_epoch);
   END IF;
   PERFORM twoshape.set_fence(true), twoshape.set_serving(true);
   BEGIN
@@ -162,13 +193,27 @@ BEGIN
   END LOOP;
 END $$;
 
+-- ALTER SUBSCRIPTION reads its row before it takes its lock, and so fails if it has to wait for another one.
+-- The driver's refresh can be that other one, because it cannot share a transaction with the control row's lock.
+CREATE OR REPLACE FUNCTION twoshape.alter_subscription(action text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  -- This locks the subscription until the commit.
+  PERFORM pg_get_object_address('subscription', '{twoshape}', '{}');
+  PERFORM twoshape.run_script('ALTER SUBSCRIPTION twoshape ' || action);
+END $$;
+
 -- Removes this database's end of both streams, without contacting the other site.
 CREATE OR REPLACE FUNCTION twoshape.stop_replication(stream_name name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  PERFORM twoshape.disable_event_triggers();
   IF EXISTS (SELECT FROM pg_subscription JOIN pg_database ON pg_database.oid = subdbid
              WHERE subname = 'twoshape' AND datname = current_database()) THEN
-    ALTER SUBSCRIPTION twoshape DISABLE;
+    PERFORM twoshape.alter_subscription('DISABLE');
     ALTER SUBSCRIPTION twoshape SET (slot_name = NONE);
+    -- For a table that is being copied, DROP would connect to the other site. This string fails without a connection.
+    IF EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r') THEN
+      ALTER SUBSCRIPTION twoshape CONNECTION 'sslmode=invalid password=unused';
+    END IF;
     DROP SUBSCRIPTION twoshape;
     -- Otherwise its origin would be counted as dropped only during the next copy.
     PERFORM pg_stat_force_next_flush();
@@ -176,7 +221,13 @@ BEGIN
   -- Each table that is being copied has a slot of its own.
   PERFORM twoshape.drop_slot(slot_name) FROM pg_replication_slots, twoshape.control
   WHERE database = current_database() AND (slot_name = stream_name OR slot_name ~ '^pg_\d+_sync_' AND copy_id IS NOT NULL);
+  PERFORM twoshape.drop_slot(twoshape.format_audit_slot_name(stream_name));
+  PERFORM twoshape.retain_mirrors() FROM twoshape.fence WHERE is_open;
+  PERFORM twoshape.drop_mirrors(ARRAY(SELECT name::text FROM twoshape.slot_mirrors WHERE end_lsn IS NOT NULL));
   DROP PUBLICATION IF EXISTS twoshape, twoshape_heartbeats;
+  -- The next copy's first heartbeat has no predecessor to audit from.
+  UPDATE twoshape.heartbeats SET source_xid = NULL, source_lsn = NULL, local_xid = NULL, local_lsn = NULL;
+  PERFORM twoshape.disable_commit_markers();
   PERFORM twoshape.set_role_default(unnest(pinned_settings), 'DEFAULT') FROM twoshape.control;
   UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL;
 END $$;

@@ -1,4 +1,4 @@
--- Each write transaction of a move inserts a marker, which proves that the stream has carried it, and lets a seal exclude its commit.
+-- While a seal is being prepared, each write transaction inserts a marker, which lets the seal exclude its commit.
 
 -- A rollback to a savepoint undoes each setting together with its marker.
 CREATE OR REPLACE FUNCTION twoshape.insert_commit_marker() RETURNS void LANGUAGE plpgsql AS $$
@@ -7,15 +7,13 @@ BEGIN
   INSERT INTO twoshape.commit_markers (id) VALUES (set_config('twoshape.last_marker', gen_random_uuid()::text, true)::uuid);
 END $$;
 
--- A table that the driver no longer owns keeps this trigger after the move. Skipping a marker is safe only without the publication,
--- which is in each fingerprint, and which an older snapshot may not show.
-CREATE OR REPLACE FUNCTION twoshape.mark_transaction() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION twoshape.mark_commit() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF current_setting('twoshape.marked_transaction', true) IS DISTINCT FROM pg_current_xact_id()::text AND NOT twoshape.is_apply_worker() THEN
-    PERFORM twoshape.insert_commit_marker(), set_config('twoshape.marked_transaction', pg_current_xact_id()::text, true)
-    WHERE current_setting('transaction_isolation') <> 'read committed' OR EXISTS (SELECT FROM pg_publication WHERE pubname = 'twoshape');
+  IF current_setting('twoshape.marked_transaction', true) IS DISTINCT FROM pg_current_xact_id()::text THEN
+    PERFORM twoshape.insert_commit_marker();
+    PERFORM set_config('twoshape.marked_transaction', pg_current_xact_id()::text, true);
   END IF;
-  RETURN NULL;
 END $$;
 
 -- A seal signals only a session whose lock it holds, so no signal arrives inside a commit.
@@ -51,64 +49,67 @@ CREATE CONSTRAINT TRIGGER lock_commit AFTER INSERT ON twoshape.commit_markers IN
 FOR EACH ROW WHEN (NOT twoshape.is_apply_worker()) EXECUTE FUNCTION twoshape.lock_commit();
 ALTER TABLE twoshape.commit_markers ENABLE ALWAYS TRIGGER lock_commit;
 
--- The markers of the transactions that ended between two heartbeats. The ranges skip dead rows, which a long snapshot keeps.
-CREATE OR REPLACE FUNCTION twoshape.list_commit_markers(previous twoshape.heartbeats, latest twoshape.heartbeats) RETURNS tid[]
-LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+-- Lists the applications' open transactions that have passed check_fence().
+CREATE OR REPLACE FUNCTION twoshape.list_writers() RETURNS TABLE (pid int, virtual_id text) LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN ARRAY(
-    SELECT ctid FROM (
-      SELECT ctid, transaction_id FROM twoshape.commit_markers
-      WHERE site = latest.site AND transaction_id = ANY (previous.running_ids) AND transaction_id <= previous.last_id
-      UNION ALL
-      SELECT ctid, transaction_id FROM twoshape.commit_markers
-      WHERE site = latest.site AND transaction_id > previous.last_id AND transaction_id <= latest.last_id) AS markers
-    WHERE transaction_id <> ALL (latest.running_ids));
+  RETURN QUERY
+  SELECT locks.pid, locks.virtualtransaction FROM pg_locks AS locks
+  WHERE relation = 'twoshape.fence'::regclass AND locks.pid IN (SELECT sessions.pid FROM twoshape.list_sessions() AS sessions);
 END $$;
 
--- The limit bounds one heartbeat's work after a time without heartbeats.
-CREATE OR REPLACE FUNCTION twoshape.get_marker_limit() RETURNS int IMMUTABLE RETURN 10000;
+-- A writer that has not seen the new generation had locked the fence before, so the later scan lists it.
+-- A failure does not undo setval, so the list counts only with the generation of its own transaction.
+CREATE OR REPLACE FUNCTION twoshape.enable_commit_markers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  generation bigint;
+BEGIN
+  PERFORM FROM twoshape.control WHERE marker_generation = pg_sequence_last_value('twoshape.marker_generation');
+  IF NOT FOUND THEN
+    generation := setval('twoshape.marker_generation', pg_current_xact_id()::text::bigint);
+    PERFORM pg_stat_clear_snapshot();
+    UPDATE twoshape.control
+    SET marker_generation = generation, unmarked_transactions = ARRAY(SELECT virtual_id FROM twoshape.list_writers());
+  END IF;
+END $$;
 
-CREATE OR REPLACE FUNCTION twoshape.has_marker_backlog() RETURNS boolean LANGUAGE sql AS $$
-  SELECT EXISTS (SELECT FROM twoshape.heartbeats WHERE marker_count >= twoshape.get_marker_limit())
+CREATE OR REPLACE FUNCTION twoshape.has_commit_markers() RETURNS boolean LANGUAGE sql AS $$
+  SELECT coalesce(pg_sequence_last_value('twoshape.marker_generation'), 0) > 0
+    OR EXISTS (SELECT FROM twoshape.commit_markers)
 $$;
 
-CREATE OR REPLACE FUNCTION twoshape.count_commit_markers() RETURNS trigger LANGUAGE plpgsql SET enable_seqscan = off SET enable_sort = off SET jit = off AS $$
-DECLARE
-  snapshot pg_snapshot := pg_current_snapshot();
+CREATE OR REPLACE FUNCTION twoshape.disable_commit_markers() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  NEW.running_ids := ARRAY(SELECT pg_snapshot_xip(snapshot)::text::bigint) || pg_current_xact_id()::text::bigint;
-  NEW.last_id := least(pg_snapshot_xmax(snapshot)::text::bigint - 1, (
-    SELECT transaction_id FROM twoshape.commit_markers WHERE site = NEW.site AND transaction_id > OLD.last_id AND transaction_id <> ALL (NEW.running_ids)
-    ORDER BY transaction_id OFFSET twoshape.get_marker_limit() - 1 LIMIT 1));
-  NEW.marker_count := cardinality(twoshape.list_commit_markers(OLD, NEW));
-  RETURN NEW;
-END $$;
-CREATE OR REPLACE TRIGGER count_commit_markers BEFORE UPDATE ON twoshape.heartbeats
-FOR EACH ROW WHEN (NOT twoshape.is_apply_worker()) EXECUTE FUNCTION twoshape.count_commit_markers();
-ALTER TABLE twoshape.heartbeats ENABLE ALWAYS TRIGGER count_commit_markers;
-
--- While the stream reconnects, a copy of the standby can consume the slot. The heartbeat arrives before the deletion of its markers, so the
--- standby must have as many. The seal's heartbeat follows every commit, so no gap passes a cutover.
-CREATE OR REPLACE FUNCTION twoshape.check_commit_markers() RETURNS trigger LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-  row_ids tid[] := twoshape.list_commit_markers(OLD, NEW);
-BEGIN
-  IF NOT twoshape.is_apply_worker() THEN
-    DELETE FROM twoshape.commit_markers WHERE ctid = ANY (row_ids);
-  ELSIF cardinality(row_ids) <> NEW.marker_count THEN
-    PERFORM twoshape.invalidate_verification(oid) FROM twoshape.user_relations WHERE relkind = 'r';
+  IF pg_sequence_last_value('twoshape.marker_generation') > 0 THEN
+    PERFORM setval('twoshape.marker_generation', 0);
   END IF;
-  RETURN NULL;
+  UPDATE twoshape.control SET unmarked_transactions = '{}' WHERE unmarked_transactions <> '{}';
+  DELETE FROM twoshape.commit_markers;
 END $$;
-CREATE OR REPLACE TRIGGER check_commit_markers AFTER UPDATE ON twoshape.heartbeats FOR EACH ROW EXECUTE FUNCTION twoshape.check_commit_markers();
-ALTER TABLE twoshape.heartbeats ENABLE ALWAYS TRIGGER check_commit_markers;
 
--- After a move, frees the space of the markers that no heartbeat has deleted.
-CREATE OR REPLACE FUNCTION twoshape.truncate_commit_markers() RETURNS void LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
+-- Lists the sessions whose write transaction is older than the markers. A signal could interrupt its commit.
+CREATE OR REPLACE FUNCTION twoshape.list_unmarked_writers() RETURNS int[] LANGUAGE plpgsql AS $$
+DECLARE
+  virtual_ids constant text[] := (SELECT unmarked_transactions FROM twoshape.control);
 BEGIN
-  IF pg_relation_size('twoshape.commit_markers') > 0 THEN
-    TRUNCATE twoshape.commit_markers;
+  IF virtual_ids = '{}' THEN
+    RETURN '{}';
   END IF;
-EXCEPTION WHEN lock_not_available THEN
-  -- A dump has the table. The driver's next poll repeats this.
+  RETURN ARRAY(SELECT DISTINCT pid FROM twoshape.list_writers() WHERE virtual_id = ANY (virtual_ids));
+END $$;
+
+-- Returns the unmarked writers that have not ended by themselves after a short wait.
+CREATE OR REPLACE FUNCTION twoshape.await_unmarked_writers() RETURNS int[] LANGUAGE plpgsql AS $$
+DECLARE
+  deadline constant timestamptz := clock_timestamp() + '200 ms';
+  generation constant bigint := (SELECT marker_generation FROM twoshape.control);
+  pids int[];
+BEGIN
+  LOOP
+    pids := twoshape.list_unmarked_writers();
+    EXIT WHEN pids = '{}' OR clock_timestamp() > deadline;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+  UPDATE twoshape.control SET unmarked_transactions = '{}'
+  WHERE pids = '{}' AND unmarked_transactions <> '{}' AND marker_generation = generation;
+  RETURN pids;
 END $$;

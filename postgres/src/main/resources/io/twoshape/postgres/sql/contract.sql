@@ -19,7 +19,7 @@ END $$;
 -- It is STABLE, so that the planner does not call it for a row that needs no refusal.
 CREATE OR REPLACE FUNCTION twoshape.refuse_old_shape() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RAISE 'the old shape of this table is closed; write through the view of the new shape'
+  RAISE 'the old shape of this table is closed; write the new columns, through the view if the plan has one'
     USING ERRCODE = 'object_not_in_prerequisite_state';
 END $$;
 
@@ -52,6 +52,9 @@ LANGUAGE plpgsql AS $$
 DECLARE
   relation_id regclass;
 BEGIN
+  PERFORM twoshape.run_script(format('ALTER TABLE %s ALTER %I DROP %s', table_id, column_name,
+                                     CASE attidentity WHEN '' THEN 'EXPRESSION' ELSE 'IDENTITY' END))
+  FROM pg_attribute WHERE attrelid = table_id AND attname = column_name AND (attgenerated <> '' OR attidentity <> '');
   FOR relation_id IN
     SELECT table_id UNION ALL (SELECT relid FROM pg_partition_tree(table_id) WHERE level > 0 ORDER BY level)
   LOOP
@@ -59,6 +62,23 @@ BEGIN
   END LOOP;
   IF twoshape.accepts_null(table_id, column_name) THEN
     EXECUTE format('ALTER TABLE %s ALTER %I SET DEFAULT NULL', table_id, column_name);
+  END IF;
+END $$;
+
+-- Makes the built index index_name the primary key. Its columns are NOT NULL, so nothing is scanned.
+CREATE OR REPLACE FUNCTION twoshape.replace_primary_key(table_id regclass, index_name name, key_name name)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  old_key pg_constraint := (SELECT pg_constraint FROM pg_constraint WHERE conrelid = table_id AND contype = 'p');
+BEGIN
+  EXECUTE format('ALTER TABLE %1$s DROP CONSTRAINT %2$I; '
+                 'ALTER TABLE %1$s ADD CONSTRAINT %3$I PRIMARY KEY USING INDEX %4$I',
+                 table_id, old_key.conname, coalesce(key_name, old_key.conname), index_name);
+  -- Without the index that is its replica identity, a published table refuses updates.
+  IF (SELECT relreplident = 'i' FROM pg_class WHERE oid = table_id)
+    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisreplident)
+  THEN
+    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', table_id);
   END IF;
 END $$;
 

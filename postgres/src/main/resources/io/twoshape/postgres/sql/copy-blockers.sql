@@ -2,8 +2,8 @@
 , part_types AS (
   -- The types by which the standby finds a row of a table without a key.
   WITH RECURSIVE parts (name, attname, type_id, collation_id) AS (
-    SELECT name, attname, atttypid, attcollation FROM user_relations JOIN pg_attribute ON attrelid = oid
-    WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = oid AND indisprimary)
+    SELECT table_name, attname, atttypid, attcollation FROM (${row-identities}) AS identities JOIN pg_attribute ON attrelid = table_id
+    WHERE attnum > 0 AND NOT attisdropped AND index_id IS NULL
     UNION
     SELECT name, parts.attname, coalesce(atttypid, nullif(typbasetype, 0), typelem), coalesce(attcollation, 0)
     FROM parts JOIN pg_type ON oid = type_id LEFT JOIN pg_attribute ON attrelid = typrelid AND attnum > 0 AND NOT attisdropped
@@ -48,8 +48,9 @@ UNION ALL
 SELECT 'unvalidated-domain', ARRAY[quote_ident(conname), contypid::regtype::text]::text[]
 FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated AND oid NOT IN (${time-dependent-checks})
 UNION ALL
-SELECT 'foreign-publication', ARRAY[quote_ident(pubname)]::text[]
-FROM pg_publication WHERE pubname NOT IN ('twoshape', 'twoshape_heartbeats')
+-- Making a table logged rewrites it under a lock, at about 100 MB/s.
+SELECT 'unlogged-table', ARRAY[name, pg_size_pretty(pg_total_relation_size(oid))]::text[] FROM user_relations
+WHERE CASE WHEN relkind = 'r' AND relpersistence = 'u' THEN pg_total_relation_size(oid) > pg_size_bytes('32MB') END
 UNION ALL
 SELECT 'enum-hash-partition', ARRAY[partrelid::regclass]::text[]
 FROM pg_partitioned_table WHERE partstrat = 'h' AND EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype)

@@ -14,12 +14,11 @@ BEGIN
 END $$;
 
 -- Locks and returns those of row_ids that no other transaction has locked or changed. It is a statement of its own, because PostgreSQL 18
--- can crash if it rechecks a changed row in one that prunes partitions at run time. Another role's partition is accessible only through its root.
+-- can crash if it rechecks a changed row in one that prunes partitions at run time.
 CREATE OR REPLACE FUNCTION twoshape.lock_rows(leaf_id oid, row_ids tid[]) RETURNS SETOF tid LANGUAGE plpgsql ROWS 1 AS $$
 BEGIN
-  RETURN QUERY EXECUTE format('SELECT ctid FROM %s WHERE tableoid = $1 AND ctid = ANY ($2) FOR NO KEY UPDATE SKIP LOCKED', (
-    SELECT CASE WHEN pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE') THEN oid::regclass ELSE coalesce(pg_partition_root(oid), oid) END
-    FROM pg_class WHERE oid = leaf_id)) USING leaf_id, row_ids;
+  RETURN QUERY EXECUTE format('SELECT ctid FROM %s WHERE tableoid = $1 AND ctid = ANY ($2) FOR NO KEY UPDATE SKIP LOCKED', 
+    twoshape.get_accessible_table(leaf_id)) USING leaf_id, row_ids;
 END $$;
 
 -- Conversion retries the rows of a statement that fails with this state.

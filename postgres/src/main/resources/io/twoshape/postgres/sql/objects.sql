@@ -34,11 +34,14 @@ objects AS (
   WHERE identity IS NOT NULL AND coalesce(schema, '') !~ '^"?(pg_t|information_schema$|twoshape)'),
 relations AS (SELECT name, pg_class.* FROM user_relations JOIN pg_class USING (oid)),
 columns AS (
-  SELECT name AS relation, format('column %s.%I', name, attname) AS name, relowner, pg_attribute.*
+  SELECT name AS relation, format('column %s.%I', name, attname) AS name, relowner, relispartition, pg_attribute.*
   FROM relations JOIN pg_attribute ON attrelid = oid WHERE relkind NOT IN ('i', 'I') AND attnum > 0 AND NOT attisdropped),
 definitions (name, definition, query) AS (
   SELECT name, jsonb_build_array(
-    (SELECT jsonb_object_agg(key, CASE WHEN atttypid = 'text[]'::regtype AND value <> 'null' THEN (SELECT jsonb_agg(item ORDER BY item) FROM jsonb_array_elements(value) AS item) ELSE value END)
+    -- Version 17 has renamed a column of pg_collation, and stores a default statistics target as NULL instead of -1.
+    (SELECT jsonb_object_agg(replace(key, 'colliculocale', 'colllocale'), CASE
+       WHEN key = 'stxstattarget' AND value = '-1' THEN 'null'
+       WHEN atttypid = 'text[]'::regtype AND value <> 'null' THEN (SELECT jsonb_agg(item ORDER BY item) FROM jsonb_array_elements(value) AS item) ELSE value END)
      FROM jsonb_each(fields) JOIN pg_attribute ON attrelid = catalog AND attname = key WHERE atttypid <> ALL ('{oid, aclitem[], pg_node_tree}'::regtype[])),
     ARRAY(SELECT DISTINCT (pg_identify_object(refclassid, refobjid, refobjsubid)).identity FROM pg_depend WHERE classid = catalog AND objid = id ORDER BY 1))::text, NULL
   FROM objects WHERE fields IS NOT NULL
@@ -53,7 +56,9 @@ definitions (name, definition, query) AS (
   FROM objects JOIN relations ON catalog = 'pg_class'::regclass AND oid = id
     LEFT JOIN pg_foreign_table ON ftrelid = id LEFT JOIN pg_partitioned_table ON partrelid = id LEFT JOIN pg_sequence ON seqrelid = id
   UNION ALL
-  SELECT name, ROW(format_type(atttypid, atttypmod), attnotnull, attidentity, attgenerated, attcollation::regcollation, ARRAY(SELECT unnest(attfdwoptions) ORDER BY 1))::text,
+  -- From version 17, a partition's column has its parent's identity. A sequence shows a partition's own.
+  SELECT name, ROW(format_type(atttypid, atttypmod), attnotnull, CASE WHEN NOT relispartition THEN attidentity END,
+      attgenerated, attcollation::regcollation, ARRAY(SELECT unnest(attfdwoptions) ORDER BY 1))::text,
     'SELECT ' || pg_get_expr(adbin, adrelid) || ' AS value FROM ' || relation
   FROM columns LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
     -- pg_dump writes DEFAULT NULL for a partition that lacks its parent's default.
@@ -75,6 +80,8 @@ definitions (name, definition, query) AS (
       ELSE pg_get_constraintdef(pg_constraint.oid) END,
     'SELECT ' || ${original-check} || ' AS value FROM ' || name
   FROM relations JOIN pg_constraint ON conrelid = relations.oid WHERE contype <> 'n' AND conparentid = 0 AND coninhcount = 0
+    -- Each site adds this check to the partitions that it has at the time. See ForeignKeyGuard.
+    AND NOT conname ^@ 'twoshape_foreign_key_needs_triggers_'
   UNION ALL
   SELECT format('constraint %I on %s', conname, name), (convalidated OR pg_constraint.oid IN (TABLE time_dependent_checks))::text,
     format('SELECT %s FROM CAST(NULL AS %s) AS value', ${original-check}, format_type(typbasetype, typtypmod))
@@ -123,7 +130,8 @@ definitions (name, definition, query) AS (
     LEFT JOIN pg_init_privs ON classoid = catalog AND objoid = id AND pg_init_privs.objsubid = 0, LATERAL (
     SELECT array_agg(ARRAY(
       SELECT ROW(privilege_type, CASE WHEN min(grantee) <> 0 THEN array_agg(DISTINCT grantee::regrole::text) END)
-      FROM aclexplode(nullif(version, '{}')) WHERE grantee <> owner GROUP BY privilege_type ORDER BY privilege_type)::text ORDER BY index)
+      FROM aclexplode(nullif(version, '{}')) WHERE grantee <> owner AND grantee NOT IN (${provider-roles})
+      GROUP BY privilege_type ORDER BY privilege_type)::text ORDER BY index)
     FROM (VALUES (1, acl), (2, coalesce(initprivs, acldefault(acl_kind::"char", owner)))) AS versions (index, version)) AS compared (access)
   WHERE acl IS NOT NULL AND (deptype = 'e' OR id < 16384 AND (pg_identify_object(catalog, id, 0)).schema = 'pg_catalog') AND access[1] <> access[2]
   UNION ALL

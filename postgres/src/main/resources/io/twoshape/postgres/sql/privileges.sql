@@ -16,17 +16,18 @@ END $$;
 SELECT twoshape.revoke_grants('twoshape');
 GRANT USAGE ON SCHEMA twoshape TO PUBLIC;
 GRANT EXECUTE ON ALL ROUTINES IN SCHEMA twoshape TO PUBLIC;
-REVOKE ALL ON FUNCTION twoshape.check_ambiguity, twoshape.announce_truncation, twoshape.record_row_hash, twoshape.mark_transaction, twoshape.lock_commit FROM PUBLIC;
+REVOKE ALL ON FUNCTION twoshape.check_ambiguity, twoshape.announce_truncation, twoshape.record_row_hash, twoshape.lock_commit FROM PUBLIC;
 -- The read hook of release 0.3.0 scans source_reads until its table gets new triggers.
 GRANT SELECT ON twoshape.fence, twoshape.timeline, twoshape.copy_delay, twoshape.source_reads, twoshape.source_writes, twoshape.target_writes TO PUBLIC;
+GRANT SELECT ON twoshape.marker_generation TO PUBLIC;
 -- Otherwise the owner's pg_dump would fail.
 GRANT SELECT ON ALL TABLES IN SCHEMA twoshape TO pg_database_owner;
 GRANT SELECT ON ALL SEQUENCES IN SCHEMA twoshape TO pg_database_owner;
 
--- A member of pg_write_all_data needs no grant.
-CREATE OR REPLACE FUNCTION twoshape.require_owner() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- A member of pg_write_all_data needs no grant. Only the owner may truncate, and that test needs no query.
+CREATE OR REPLACE FUNCTION twoshape.require_owner() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = TG_RELID) THEN
+  IF NOT pg_catalog.has_table_privilege(TG_RELID, 'TRUNCATE') THEN
     RAISE 'permission denied for table twoshape.%', TG_TABLE_NAME USING ERRCODE = 'insufficient_privilege';
   END IF;
   RETURN NULL;

@@ -3,13 +3,45 @@
 CREATE OR REPLACE VIEW twoshape.user_relations AS
 ${user-relations};
 
+${providers}
+
+${routing}
+
 ${commands}
+
+${jobs}
+
+${dropped-objects}
 
 ${stream}
 
+${site-copy}
+
+${deferred-objects}
+
+${stream-audit}
+
+${slot-mirrors}
+
+${table-adaptations}
+
+${materialized-views}
+
+${extension-rows}
+
+${event-triggers}
+
 ${commit-markers}
 
+${ddl-steps}
+
 ${cutover}
+
+${promotion}
+
+${partitions}
+
+${ddl-statements}
 
 ${functions}
 
@@ -26,6 +58,22 @@ ${read-hook}
 ${view-defaults}
 
 ${column-properties}
+
+${table-locks}
+
+${new-objects}
+
+${conversions}
+
+${widening}
+
+${replacements}
+
+${table-alias}
+
+${batches}
+
+${pacing}
 
 ${queue}
 

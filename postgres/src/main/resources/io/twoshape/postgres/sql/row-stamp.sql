@@ -23,21 +23,60 @@ BEGIN
   RETURN false;
 END $$;
 
+CREATE OR REPLACE FUNCTION twoshape.refuse_outdated_stamp() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'the row has changed since its twoshape_stamp was read; load it again' USING ERRCODE = 'serialization_failure';
+END $$;
+
+-- A trigger sees the same row if the insert omits one shape's columns, and if it clears them.
+CREATE OR REPLACE FUNCTION twoshape.refuse_partial_copy() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'the insert has the twoshape_stamp of a row, but the values of only one shape; leave out twoshape_stamp'
+    USING ERRCODE = 'check_violation';
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.refuse_new_shape() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'the new shape of this table is read-only below dual-shape' USING ERRCODE = 'object_not_in_prerequisite_state';
+END $$;
+
 -- The writable view's check option. It is STABLE so that a read has no condition to test for each row.
 CREATE OR REPLACE FUNCTION twoshape.confirm_view_write() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   RETURN pg_catalog.set_config('twoshape.has_unconfirmed_write', 'off', true) = 'off';
 END $$;
 
+CREATE OR REPLACE FUNCTION twoshape.has_foreign_key_action(partition_id regclass, column_names name[]) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+    WHERE conrelid = partition_id AND attname = ANY (column_names)
+      AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd')));
+END $$;
+
+-- See ForeignKeyGuard. A partitioned table gets no check, because ATTACH PARTITION would then require it.
+CREATE OR REPLACE FUNCTION twoshape.guard_foreign_keys(
+  table_id regclass, check_name name, column_names name[], condition text, replaces_existing boolean
+) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM twoshape.run_script(format('ALTER TABLE %s DROP CONSTRAINT %I', relation, check_name))
+  FROM twoshape.list_partition_tree(table_id) AS relation JOIN pg_constraint ON conrelid = relation
+  WHERE conname = check_name AND replaces_existing;
+  PERFORM twoshape.run_script(
+    format('ALTER TABLE %s ADD CONSTRAINT %I CHECK (%s) NOT VALID', relation, check_name, condition))
+  FROM twoshape.list_partition_tree(table_id) AS relation JOIN pg_class ON oid = relation
+  WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND conname = check_name)
+  AND relkind = 'r' AND EXISTS (
+    SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+    WHERE conrelid = relation AND attname = ANY (column_names) AND ARRAY[confupdtype, confdeltype] && '{c, n, d}');
+END $$;
+
 -- Refuses an update of stored columns that has not passed the view, unless a foreign key's action can have made it.
 CREATE OR REPLACE FUNCTION twoshape.refuse_stored_write(partition_id regclass, column_names name[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF NOT EXISTS (
-    SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-    WHERE conrelid = partition_id AND attname = ANY (column_names)
-      AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd'))
-  ) THEN
+  IF NOT twoshape.has_foreign_key_action(partition_id, column_names) THEN
     RAISE 'the update of table % assigns the new shape''s columns %; write them through the view', partition_id,
       array_to_string(column_names, ', ')
       USING ERRCODE = 'check_violation',

@@ -3,16 +3,30 @@
 -- A standby that has lost commits resumes at the slot's position, past them.
 CREATE OR REPLACE FUNCTION twoshape.record_gap() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE twoshape.control SET copy_failure = 'the stream has a gap: a server was restored, or lost commits in a failover';
+  UPDATE twoshape.control SET copy_failure = CASE
+    WHEN NEW.number <= OLD.number AND NOT is_serving THEN ${lost-commits}
+    ELSE 'the stream has a gap: a server was restored, or lost commits in a failover' END;
   RETURN NULL;
 END $$;
 CREATE OR REPLACE TRIGGER record_gap AFTER UPDATE ON twoshape.heartbeats
 FOR EACH ROW WHEN (NEW.number <> OLD.number + 1) EXECUTE FUNCTION twoshape.record_gap();
 ALTER TABLE twoshape.heartbeats ENABLE REPLICA TRIGGER record_gap;
 
+-- A dump or a template can replace a database while its server keeps running. Each changes one of these ids.
+CREATE OR REPLACE FUNCTION twoshape.identify_database(timeline text) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT concat_ws(' ', timeline, oid, to_regclass('twoshape.control')::oid) FROM pg_database
+  WHERE datname = current_database()
+$$;
+
 -- The stream skips a write under another replication origin, which may be dropped before any inspection.
 CREATE OR REPLACE FUNCTION twoshape.record_origins() RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT setval('twoshape.origin_version', sum(xmin::text::bigint)::bigint) FROM pg_replication_origin WHERE roname !~ '^pg_'
+$$;
+
+-- A session can take the origin of a disabled subscription, which hides its writes from the stream too.
+CREATE OR REPLACE FUNCTION twoshape.record_free_origin() RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT nextval('twoshape.free_origin_writes')
 $$;
 
 -- Finds such an origin where no trigger saw it. A session has reported its count by the time it ends.
@@ -27,37 +41,45 @@ BEGIN
   END IF;
 END $$;
 
+-- The part of a fingerprint that all tables share. Any further input of a fingerprint must also change hash_catalog()
+-- or hash_stream_state(), because a seal checks only those.
+CREATE OR REPLACE FUNCTION twoshape.describe_stream_counters() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN concat_ws(' ', (SELECT copy_id FROM twoshape.control),
+    -- A crash resets the counts of dropped origins and of conflicts. An audit covers a clean restart.
+    extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()),
+    -- The stream skips what another origin or subscription writes.
+    (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'),
+    (SELECT last_value FROM twoshape.origin_version), pg_sequence_last_value('twoshape.free_origin_writes'),
+    -- From version 18 the standby counts the changes whose row it does not find, though not by table.
+    ARRAY(SELECT concat_ws(' ', id, extract(epoch FROM stats_reset),
+                           to_jsonb(stats) -> 'confl_update_missing', to_jsonb(stats) -> 'confl_delete_missing')
+          FROM (SELECT DISTINCT srsubid FROM pg_subscription_rel) AS ids (id), pg_stat_get_subscription_stats(id) AS stats
+          ORDER BY id));
+END $$;
+
 -- Lists the tables that are in both streams. A fingerprint changes with whatever can change rows outside the stream.
 CREATE OR REPLACE FUNCTION twoshape.list_fingerprints(selected_id oid DEFAULT NULL) RETURNS TABLE (table_name text, current_fingerprint text, is_verified boolean)
 LANGUAGE plpgsql SET plan_cache_mode = force_custom_plan AS $$
 BEGIN
   RETURN QUERY
-  SELECT name, value, value IS NOT DISTINCT FROM fingerprint AND is_marked
+  SELECT name, value, value IS NOT DISTINCT FROM fingerprint AND is_fenced
+    AND NOT (SELECT twoshape.has_unseen_drop())
   FROM twoshape.user_relations JOIN pg_subscription_rel ON srrelid = user_relations.oid AND srsubstate = 'r'
     JOIN pg_publication_rel ON prrelid = user_relations.oid JOIN pg_publication ON pg_publication.oid = prpubid AND pubname = 'twoshape'
     LEFT JOIN twoshape.verified_tables ON table_id = user_relations.oid, LATERAL (
     -- A write through a parent fires only the parent's statement triggers.
     WITH RECURSIVE family (id) AS (SELECT user_relations.oid UNION SELECT inhparent FROM family JOIN pg_inherits ON inhrelid = id)
     SELECT bool_and(tgenabled IS NOT DISTINCT FROM 'A'), sum(hashtext(pg_trigger.xmin::text))
-    FROM family LEFT JOIN pg_trigger ON tgrelid = id AND tgname = 'twoshape_marker'
-    WHERE tgname IS NOT NULL OR (SELECT relkind IN ('r', 'p') FROM twoshape.user_relations AS member WHERE member.oid = id)) AS markers (is_marked, marker_version), LATERAL (
-    -- Without a control leader there are no heartbeats, so any restart may hide a restore.
-    SELECT concat_ws(' ', (SELECT copy_id FROM twoshape.control), extract(epoch FROM pg_postmaster_start_time()),
-      -- A backend's crash keeps the start time, but resets the counts of dropped origins and of conflicts.
-      extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()),
-      (SELECT extract(epoch FROM max(stats_reset)) FROM pg_stat_subscription_stats
-       WHERE subid IN (SELECT srsubid FROM pg_subscription_rel)),
-      name, pg_publication.xmin, pg_publication_rel.oid, coalesce(invalidation_count, 0), marker_version, pg_relation_filenode('twoshape.commit_markers'),
-      -- The stream skips what another origin or subscription writes, a trigger can be made to fire at both sites, and the fence can be disabled.
-      (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'), (SELECT last_value FROM twoshape.origin_version),
-      (SELECT array_agg(DISTINCT srsubid) FROM pg_subscription_rel),
+    FROM family LEFT JOIN pg_trigger ON tgrelid = id AND tgname = 'twoshape_fence'
+    WHERE tgname IS NOT NULL OR (SELECT relkind IN ('r', 'p') FROM twoshape.user_relations AS member WHERE member.oid = id)) AS fences (is_fenced, fence_version), LATERAL (
+    SELECT concat_ws(' ', (SELECT twoshape.describe_stream_counters()),
+      name, pg_publication.xmin, pg_publication_rel.oid, coalesce(invalidation_count, 0), fence_version,
+      -- A trigger can be made to fire at both sites, and the fence can be disabled.
       (SELECT sum(hashtext(pg_trigger.xmin::text)) FROM pg_trigger WHERE tgrelid = user_relations.oid AND NOT tgisinternal AND (tgname !~ 'twoshape_' OR tgname IN ('twoshape_fence', 'twoshape_row_hash'))),
       -- The standby skips a change whose row it does not find. It searches by the key or, without one, by any index.
       (SELECT sum(hashtext(pg_index.xmin::text)) FROM pg_index
-       WHERE indrelid = user_relations.oid AND (indisprimary OR indisreplident OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = user_relations.oid AND indisprimary))),
-      -- From version 18 it counts those changes, though not by table.
-      (SELECT sum(count::bigint) FROM pg_stat_subscription_stats AS stats, jsonb_each_text(to_jsonb(stats)) AS counters (key, count)
-       WHERE subid IN (SELECT srsubid FROM pg_subscription_rel) AND key IN ('confl_update_missing', 'confl_delete_missing')),
+       WHERE indrelid = user_relations.oid AND (indisprimary OR indisreplident OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = user_relations.oid AND indisprimary AND indimmediate))),
       -- Each site computes its generated columns.
       CASE WHEN bool_or(attgenerated = 's') THEN (
         SELECT sum(hashtext(pg_proc.xmin::text)) FROM pg_proc WHERE pg_proc.oid >= 16384 AND (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) !~ '^(pg_|twoshape)') END,
@@ -75,6 +97,7 @@ END $$;
 
 -- Otherwise a table would count as verified again once an origin or a trigger is dropped.
 CREATE OR REPLACE FUNCTION twoshape.erase_outdated_fingerprints() RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.check_dropped_objects();
   UPDATE twoshape.verified_tables SET fingerprint = NULL WHERE fingerprint NOT IN (SELECT current_fingerprint FROM twoshape.list_fingerprints());
   -- A running comparison will record its fingerprint, which must not become current again either.
   UPDATE twoshape.verified_tables SET pending_fingerprint = NULL, invalidation_count = invalidation_count + 1
@@ -184,6 +207,7 @@ CREATE OR REPLACE FUNCTION twoshape.restore_constraint() RETURNS boolean LANGUAG
 DECLARE
   creation text;
 BEGIN
+  PERFORM twoshape.disable_event_triggers();
   DELETE FROM twoshape.suspended_constraints WHERE id = (SELECT min(id) FROM twoshape.suspended_constraints) RETURNING script INTO creation;
   BEGIN
     EXECUTE coalesce(creation, '');
@@ -198,7 +222,7 @@ END $$;
 -- A domain's validation blocks the writes to its tables, so the primary runs only a short one.
 CREATE OR REPLACE FUNCTION twoshape.validate_domain_check(domain_id regtype, check_name text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM set_config('lock_timeout', lock_timeout_ms::text, true) FROM twoshape.control;
+  PERFORM set_config('lock_timeout', twoshape.choose_lock_timeout(NULL::regclass)::text, true);
   IF (WITH RECURSIVE types (id) AS (SELECT domain_id::oid UNION SELECT oid FROM types JOIN pg_type ON typbasetype = id)
       SELECT coalesce(sum(pg_relation_size(oid)), 0) <= pg_size_bytes('4MB') FROM pg_class
       WHERE relkind IN ('r', 'm') AND oid IN (SELECT attrelid FROM pg_attribute WHERE atttypid IN (TABLE types))) THEN
@@ -216,17 +240,16 @@ CREATE OR REPLACE FUNCTION twoshape.change_table(table_id regclass, statement te
 BEGIN
   SET LOCAL lock_timeout = '2s';
   EXECUTE format('LOCK %s %s IN SHARE UPDATE EXCLUSIVE MODE', CASE WHEN NOT includes_partitions THEN 'ONLY' END, table_id);
-  PERFORM set_config('lock_timeout', lock_timeout_ms::text, true) FROM twoshape.control;
+  PERFORM set_config('lock_timeout', twoshape.choose_lock_timeout(table_id)::text, true);
   EXECUTE statement;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-  RAISE 'lock timeout on table %, whose oldest holder is %; wait for it or, if transactions always overlap, raise twoshape.control.lock_timeout_ms', table_id, (
-    SELECT holder FROM twoshape.list_lock_holders(coalesce(pg_partition_root(table_id), table_id)) ORDER BY start_time LIMIT 1)
-  USING ERRCODE = 'lock_not_available';
+  PERFORM twoshape.raise_lock_timeout(table_id);
 END $$;
 
 -- An open database receives only heartbeats, so that no write that evades the standby's fence can reach it.
 CREATE OR REPLACE FUNCTION twoshape.select_publication(publication text) RETURNS void LANGUAGE sql AS $$
-  SELECT twoshape.run_script(format('ALTER SUBSCRIPTION twoshape SET PUBLICATION %I WITH (refresh = false)', publication))
+  -- This also reports the update at once. A late report would cause an audit. See stamp_heartbeat().
+  SELECT twoshape.alter_subscription(format('SET PUBLICATION %I WITH (refresh = false)', publication))
   FROM pg_subscription WHERE subname = 'twoshape' AND oid IN (SELECT srsubid FROM pg_subscription_rel) AND subpublications <> ARRAY[publication]
 $$;
 
@@ -255,6 +278,7 @@ CREATE OR REPLACE FUNCTION twoshape.apply_truncation() RETURNS trigger LANGUAGE 
 BEGIN
   IF TG_OP = 'DELETE' THEN
     EXECUTE OLD.script;
+    PERFORM twoshape.publish_truncation(to_regclass(OLD.table_name));
     RETURN OLD;
   END IF;
   NEW.script := twoshape.drop_constraints(ARRAY(
@@ -309,19 +333,24 @@ CREATE OR REPLACE FUNCTION twoshape.pin_settings() RETURNS void LANGUAGE sql AS 
       WHERE datname = current_database() AND pg_get_userbyid(setrole) = session_user AND name || '=' || value = ANY (setconfig)))
 $$;
 
--- For the operator: PostgreSQL drops no database that has a subscription or an active slot.
-CREATE OR REPLACE FUNCTION twoshape.abandon_copy() RETURNS void LANGUAGE plpgsql AS $$
+-- The caller has seen the other site serve at served_epoch, so any earlier seal has ended, even if the stream stopped in it.
+CREATE OR REPLACE FUNCTION twoshape.abandon_copy(served_epoch bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE twoshape.control SET copy_failure = 'twoshape.abandon_copy() was called';
-  IF (SELECT is_open FROM twoshape.fence) OR (SELECT sequences IS NOT NULL FROM twoshape.epochs ORDER BY number DESC LIMIT 1) THEN
+  IF (SELECT is_open FROM twoshape.fence) OR (
+    SELECT sequences IS NOT NULL AND number >= served_epoch FROM twoshape.epochs ORDER BY number DESC LIMIT 1) THEN
     RAISE 'this database is the primary, or a cutover is in progress';
   END IF;
-  PERFORM twoshape.stop_replication((SELECT min(slot_name) FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ '^twoshape_')::name);
+  PERFORM twoshape.stop_replication((SELECT min(slot_name) FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ '^twoshape_(?!mirror_)')::name);
 END $$;
+
+-- For the operator: PostgreSQL drops no database that has a subscription or an active slot.
+CREATE OR REPLACE FUNCTION twoshape.abandon_copy() RETURNS void LANGUAGE sql AS 'SELECT twoshape.abandon_copy(0)';
 
 -- Returns the result of a script of objects.sql, or NULL if it does not fit this database, and undoes it.
 CREATE OR REPLACE FUNCTION twoshape.evaluate_script(script text, OUT result text) LANGUAGE plpgsql SET check_function_bodies = off AS $$
 BEGIN
+  PERFORM twoshape.disable_event_triggers();
   CREATE SCHEMA twoshape_probe;
   EXECUTE script INTO result;
   RAISE 'undo the script';

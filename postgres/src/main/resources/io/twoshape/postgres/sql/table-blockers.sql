@@ -10,6 +10,8 @@ row_types AS (
     SELECT reltype FROM tables JOIN pg_class ON pg_class.oid = tables.oid
     UNION SELECT objid FROM types JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = id AND classid = refclassid)
   TABLE types),
+-- An id below 16384 is built in. Testing those functions too would take most of this query's time.
+user_functions AS MATERIALIZED (SELECT * FROM pg_proc WHERE oid >= 16384),
 reserved_types AS (SELECT contypid FROM pg_constraint WHERE conname = 'reserved_by_twoshape'),
 columns AS (SELECT pg_attribute.* FROM plan, tables JOIN pg_attribute ON attrelid = oid WHERE attname = ANY (replaced))
 SELECT CASE relowner WHEN root_owner THEN 'table-owner' ELSE 'partition-owner' END,
@@ -23,11 +25,28 @@ SELECT 'column-dependent', ARRAY[pg_describe_object(classid, objid, objsubid), q
 FROM columns JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum
 WHERE NOT EXISTS (SELECT FROM pg_attrdef WHERE classid = tableoid AND objid = oid AND adnum = attnum)
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE classid = tableoid AND objid = oid AND contype = 'n')
+  AND NOT EXISTS (SELECT FROM pg_proc JOIN pg_namespace ON pg_namespace.oid = pronamespace
+                  WHERE classid = pg_proc.tableoid AND objid = pg_proc.oid AND nspname ^@ 'twoshape_table_')
+  -- A dropped column takes its own sequence along, unless another object uses that.
+  AND NOT EXISTS (
+    SELECT FROM plan, pg_sequence
+    WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND attname <> ALL (translated)
+      AND NOT EXISTS (
+        SELECT FROM pg_depend AS usage WHERE usage.refclassid = 'pg_class'::regclass AND usage.refobjid = seqrelid
+          AND usage.objid NOT IN (
+            SELECT oid FROM pg_attrdef JOIN columns AS own ON own.attrelid = adrelid AND own.attnum = adnum)))
+  -- Contract drops what replaced-dependents.sql lists.
+  AND NOT EXISTS (SELECT FROM pg_index WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND NOT indisreplident)
+  AND NOT EXISTS (
+    SELECT FROM pg_constraint WHERE classid = tableoid AND objid = oid AND contype IN ('c', 'f', 'u', 'x')
+      AND (confrelid = attrelid AND attnum = ANY (confkey)) IS NOT TRUE
+      AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = conindid AND contype = 'u' AND indisreplident))
   AND NOT EXISTS (SELECT FROM plan, pg_rewrite JOIN pg_class ON pg_class.oid = ev_class WHERE classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid
                     AND (starts_with((SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = relnamespace), 'twoshape_table_') OR relname IN (view_name, 'twoshape_stamped_rows') AND relnamespace = to_regnamespace(quote_ident(installed_schema))))
   AND NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname ~ '^[!~]twoshape_')
 UNION
-SELECT 'generated-column', ARRAY[quote_ident(attname)]::text[] FROM columns WHERE attgenerated <> ''
+SELECT 'generated-column', ARRAY[quote_ident(attname)]::text[] FROM plan, columns
+WHERE attgenerated = 'v' OR attgenerated <> '' AND attname = ANY (translated)
 UNION
 SELECT 'column-privileges', ARRAY[quote_ident(attname)]::text[] FROM columns WHERE attacl <> '{}'
 UNION
@@ -58,22 +77,23 @@ WHERE changes_columns AND NOT tgisinternal AND (SELECT nspname FROM pg_namespace
   AND (body ~* '(\mnew|\mold|\$\d+)\s*\)?\s*\.\s*\*' OR num_nonnulls(tgoldtable, tgnewtable) > 0 AND body ~* '(\mselect|[,.])\s*\*')
 UNION
 SELECT 'function-uses-reused-name', ARRAY[oid::regprocedure::text, quote_ident(name), table_id::text]::text[]
-FROM plan, unnest(reused) AS name, pg_proc
+FROM plan, unnest(reused) AS name, user_functions AS pg_proc
 WHERE (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) !~ '^(pg_|information_schema$|twoshape)' AND coalesce(proconfig::text, '') !~ 'search_path'
   AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
   AND prosrc ~* (SELECT '(?<![.]"?)\m' || regexp_replace(relname, '\W', '.', 'g') || '\M' FROM pg_class WHERE oid = table_id)
 UNION
 SELECT 'function-returns-fixed-columns', ARRAY[pg_proc.oid::regprocedure::text, table_id::text]::text[]
-FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN pg_proc ON prorettype = reltype JOIN pg_language ON pg_language.oid = prolang
+FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN user_functions AS pg_proc ON prorettype = reltype
+  JOIN pg_language ON pg_language.oid = prolang
 WHERE changes_columns AND (lanname = 'sql' OR prosrc ~* '\mreturn\s+query\M') AND prosrc !~* '(\mselect|\mdistinct|\mreturning|[.)])\s*\*|\mtable\M|\mselect\s+\w+\s+from\M'
 UNION
 SELECT 'function-returns-reused-name', ARRAY[pg_proc.oid::regprocedure::text, table_id::text, quote_ident(name)]::text[]
-FROM plan, unnest(reused) AS name, pg_proc
-WHERE pg_proc.oid >= 16384 AND (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) NOT LIKE 'twoshape%' AND (prorettype IN (TABLE row_types)
+FROM plan, unnest(reused) AS name, user_functions AS pg_proc
+WHERE (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) NOT LIKE 'twoshape%' AND (prorettype IN (TABLE row_types)
   OR EXISTS (SELECT FROM unnest(proallargtypes, proargmodes) AS parameters (type_id, mode) WHERE type_id IN (TABLE row_types) AND mode <> 'i'))
 UNION
 SELECT 'function-takes-row', ARRAY[oid::regprocedure::text, table_id::text, quote_ident(name)]::text[]
-FROM plan, unnest(retired) AS name, pg_proc
+FROM plan, unnest(retired) AS name, user_functions AS pg_proc
 WHERE (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) NOT LIKE 'twoshape%' AND (SELECT reltype FROM pg_class WHERE oid = table_id) = ANY (proargtypes)
   AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
 UNION

@@ -65,7 +65,7 @@ final class CheckTest {
 
   @Test
   void errorOrUnknownCheckCannotBeWaived() {
-    assertThatThrownBy(() -> parseWaivers("[{check: unlogged-table}]"))
+    assertThatThrownBy(() -> parseWaivers("[{check: large-objects}]"))
         .hasMessageContainingAll("plan.yaml:5", "only a warning can be waived");
     assertThatThrownBy(() -> parseWaivers("[{check: unloged}]"))
         .hasMessageContaining("there is no check unloged");

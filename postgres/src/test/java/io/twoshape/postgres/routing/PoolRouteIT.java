@@ -7,10 +7,8 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.TestPooler;
 import io.twoshape.postgres.TestServer;
 import io.twoshape.postgres.sql.SqlSession;
-import io.twoshape.postgres.term.Shard;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -22,27 +20,40 @@ final class PoolRouteIT {
 
   @AutoClose
   private final Pooler processes =
-      new Pooler(pooler.getConsoleUrl(), new PoolFile(pooler.getPoolFile()), 1);
+      new Pooler(pooler.getConsoleUrl(), new PoolFile(pooler.getPoolFile()));
 
   private final PoolRoute route =
       new PoolRoute(
-          new Shard(
-              "test",
-              0,
-              Map.of(Site.A, server.createUrl("a", "app"), Site.B, server.createUrl("b", "app"))),
-          processes);
+          "shard0",
+          processes,
+          site -> PoolLine.createForDatabase(server.createUrl(site.toString(), "app")),
+          _ -> Duty.FRONT);
 
   PoolRouteIT() throws Exception {
     route.followDatabase(Site.A, 1, true);
+    processes.runSteps();
   }
 
   @Test
-  void poolResumesIfTheFormerPrimaryReportsTheHandoverFirst() throws InterruptedException {
+  void poolResumesIfTheFormerPrimaryReportsTheHandoverFirst() {
     route.followDatabase(Site.A, 3, false);
     await().atMost(TIMEOUT).until(() -> listPools().contains("a paused=1"));
     route.followDatabase(Site.B, 3, true);
     route.followDatabase(Site.A, 1, true);
-    assertThat(listPools()).contains("b paused=0");
+    await().atMost(TIMEOUT).until(() -> listPools().contains("b paused=0"));
+    assertThat(route.findPrimary()).contains(Site.B);
+  }
+
+  @Test
+  void handoverOfAnotherShardSwitchesOnlyAPoolThatIsPausedForItsSeal() {
+    route.followHandover(Site.B, 2);
+    assertThat(route.findPrimary()).as("without a seal").contains(Site.A);
+    route.followSeal(Site.A, 4);
+    route.followHandover(Site.B, 3);
+    route.followHandover(Site.A, 5);
+    assertThat(route.findPrimary()).as("after an older handover, and an abort").isEmpty();
+    route.followHandover(Site.B, 5);
+    await().atMost(TIMEOUT).until(() -> listPools().contains("b paused=0"));
   }
 
   @Test

@@ -9,16 +9,20 @@ import io.twoshape.postgres.TestPooler;
 import io.twoshape.postgres.TestServer;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Shard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -35,10 +39,16 @@ final class PoolerIT {
       Future<String> result) {}
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PAUSE_MAX = Duration.ofSeconds(2);
   private static final String POOL = "shard0";
 
   /** These clients miss one of three processes once in 60,000 runs, which fails no test. */
   private static final int CLIENT_COUNT = 30;
+
+  /** With RELOAD and RESUME in separate packets, a query failed within this many switches. */
+  private static final int SWITCH_COUNT = 30;
+
+  private static final int LOGIN_THREAD_COUNT = 4;
 
   private final TestServer server = TestServer.getShared(Site.A);
   private final DatabaseUrl source = server.createUrl(server.createDatabase(), "app");
@@ -50,6 +60,8 @@ final class PoolerIT {
 
   private TestPooler pgbouncer;
   private Pooler pooler;
+  private PoolFile file;
+  private long epoch;
 
   PoolerIT() throws Exception {}
 
@@ -70,13 +82,55 @@ final class PoolerIT {
     List<SqlSession> clients = Stream.generate(this::connectClient).limit(CLIENT_COUNT).toList();
     List<SqlSession> consoles = Stream.generate(this::connectConsole).limit(CLIENT_COUNT).toList();
 
-    pooler.pausePool(POOL);
+    pausePool();
     waitUntil(() -> consoles.stream().allMatch(PoolerIT::isPaused));
     List<Future<String>> results = clients.stream().map(this::startQuery).toList();
-    pooler.routePool(POOL, target);
+    routePool(target);
     for (Future<String> result : results) {
       assertThat(result).succeedsWithin(TIMEOUT).isEqualTo(target.database());
     }
+  }
+
+  @Test
+  void manyPoolsPauseAndSwitchThroughTwoConsolesWhileOneIsBusy() throws Exception {
+    startWithSettings("");
+    SqlSession busy = connectClient();
+    busy.execute("BEGIN");
+    // Their commands need several packets.
+    List<String> pools = IntStream.range(0, 200).mapToObj("%061d"::formatted).toList();
+    pools.forEach(pool -> pooler.routePool(pool, PoolLine.createForDatabase(source), epoch));
+    SqlSession console = connectConsole();
+    waitUntil(() -> console.queryTexts("SHOW DATABASES").containsAll(pools));
+
+    pooler.pausePool(POOL, ++epoch);
+    pools.forEach(pool -> pooler.pausePool(pool, epoch));
+    for (String pool : pools) {
+      assertThat(threads.submit(() -> awaitIdlePause(pool))).succeedsWithin(TIMEOUT);
+    }
+    assertThat(console.queryRows("SHOW CLIENTS", row -> row.getString("database")))
+        .as("the router's consoles and the test's")
+        .filteredOn("pgbouncer"::equals)
+        .hasSize(3);
+
+    busy.execute("COMMIT");
+    pools.forEach(pool -> pooler.routePool(pool, PoolLine.createForDatabase(target), epoch));
+    routePool(target);
+    waitUntil(() -> !isPaused(console));
+    assertThat(queryDatabase(busy)).isEqualTo(target.database());
+  }
+
+  @Test
+  void pauseIsAcknowledgedOnlyAfterTheOpenTransaction() throws Exception {
+    startWithSettings("");
+    SqlSession busy = connectClient();
+    SqlSession console = connectConsole();
+    busy.execute("BEGIN");
+    pooler.pausePool(POOL, ++epoch);
+    Future<?> pause = threads.submit(() -> awaitIdlePause(POOL));
+    waitUntil(() -> isPaused(console));
+    assertThat(pause).failsWithin(Duration.ofMillis(100));
+    busy.execute("COMMIT");
+    assertThat(pause).succeedsWithin(TIMEOUT);
   }
 
   @Test
@@ -97,14 +151,52 @@ final class PoolerIT {
   }
 
   @Test
-  @ExpectedFailure("server login has been failing")
   void loginThatOutlastsTheWaitFailsNoQueryAfterThePause() throws Exception {
     BlockedLogin login = startBlockedLogin();
-    pooler.pausePool(POOL);
-    waitUntil(() -> isPaused(login.console()));
+    assertThat(pausePool()).as("the seal is acknowledged").isFalse();
     login.lock().execute("ROLLBACK");
+    waitUntil(() -> isPaused(login.console()));
     login.busy().execute("COMMIT");
     assertQueryWaitsForTheFirstLogin(login.idle());
+  }
+
+  @Test
+  void clientsThatLogInDuringSwitchesFailNoQuery() throws Exception {
+    startWithSettings("auth_type = trust");
+    SqlSession client = connectClient();
+    AtomicBoolean stopped = new AtomicBoolean();
+    List<Future<?>> logins = new ArrayList<>();
+    for (int index = 0; index < LOGIN_THREAD_COUNT; index++) {
+      logins.add(threads.submit(() -> repeatLogins(stopped)));
+    }
+    for (int round = 0; round < SWITCH_COUNT; round++) {
+      DatabaseUrl url = round % 2 == 0 ? target : source;
+      pausePool();
+      routePool(url);
+      // It precedes the end of the pool's first login, so it fails if one has been interrupted.
+      assertThat(queryDatabase(client)).isEqualTo(url.database());
+    }
+    stopped.set(true);
+    logins.forEach(login -> assertThat(login).succeedsWithin(TIMEOUT));
+  }
+
+  @Test
+  void measuredLoadHoldsACutoverToARemoteSiteWithOneTier() throws Exception {
+    startWithSettings("");
+    Shard shard = new Shard("test", 0, Map.of(Site.A, source, Site.B, target));
+    ConnectionTimes times = new ConnectionTimes(1);
+    times.addRoundTrip(Duration.ofSeconds(1));
+    times.addLoginTime(Duration.ofSeconds(4));
+    try (FrontTier tier = new FrontTier(List.of(shard), FrontOptions.ONE_TIER, pooler, pooler)) {
+      assertThat(tier.findDelay(shard, Site.B, times)).as("without load").isEmpty();
+      SqlSession client = connectClient();
+      waitUntil(
+          () ->
+              !queryDatabase(client).isEmpty() && tier.findDelay(shard, Site.B, times).isPresent());
+      assertThat(tier.findDelay(shard, Site.B, times).orElseThrow())
+          .contains("role app would wait about", "add --via");
+      assertThat(tier.findDelay(shard, Site.B, new ConnectionTimes(1))).as("nearby").isEmpty();
+    }
   }
 
   @Test
@@ -113,12 +205,12 @@ final class PoolerIT {
     SqlSession client = connectClient();
     SqlSession console = connectConsole();
     waitUntil(() -> countPoolConnections(console, "sv_idle") == 2);
-    pooler.pausePool(POOL);
-    pooler.routePool(POOL, source);
+    pausePool();
+    routePool(source);
     assertThat(hasSetting(console, "min_pool_size = 2")).as("after an aborted seal").isTrue();
 
     waitUntil(() -> countPoolConnections(console, "sv_idle") == 2);
-    pooler.pausePool(POOL);
+    pausePool();
     // PgBouncer checks the minimum three times a second.
     Thread.sleep(500);
     assertQueryWaitsForTheFirstLogin(client);
@@ -132,10 +224,10 @@ final class PoolerIT {
     SqlSession console = connectConsole();
     Path configuration = pgbouncer.getConfigurationFile();
     String text = Files.readString(configuration);
-    pooler.pausePool(POOL);
+    pausePool();
     Files.writeString(configuration, text.replace("[databases]", "no_such_key = 1\n[databases]"));
 
-    pooler.routePool(POOL, target);
+    routePool(target);
     assertThat(isPaused(console)).as("the pool at the closed site is paused at first").isTrue();
     waitUntil(() -> !isPaused(console));
     Files.writeString(configuration, text);
@@ -146,11 +238,76 @@ final class PoolerIT {
   void poolSwitchesOnceItsFileCanBeWritten() throws Exception {
     startWithSettings("");
     SqlSession client = connectClient();
-    Path obstacle = Files.createDirectory(Path.of(pgbouncer.getPoolFile() + ".tmp"));
-    pooler.pausePool(POOL);
-    pooler.routePool(POOL, target);
+    Path obstacle = Files.createDirectory(file.getTemporaryPath());
+    pausePool();
+    routePool(target);
     Files.delete(obstacle);
     waitUntil(() -> queryDatabase(client).equals(target.database()));
+  }
+
+  @Test
+  @ExpectedFailure("a query after the router has stopped")
+  void poolResumesIfItsOnlyRouterStopsInAPause() throws Exception {
+    startWithSettings("");
+    SqlSession client = connectClient();
+    pooler.pausePool(POOL, ++epoch);
+    awaitIdlePause(POOL);
+    pooler.close();
+    assertThat(startQuery(client))
+        .as("a query after the router has stopped")
+        .succeedsWithin(PAUSE_MAX);
+  }
+
+  /** So a restarted PgBouncer needs seconds to open a link pool again. */
+  @Test
+  @ExpectedFailure("a second login")
+  void poolOpensConnectionsConcurrently() throws Exception {
+    BlockedLogin login = startBlockedLogin();
+    var _ = startQuery(login.idle());
+    waitUntil(() -> countPoolConnections(login.console(), "cl_waiting") == 2);
+    assertThat(countPoolConnections(login.console(), "sv_login")).as("a second login").isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure("cannot connect to server|server login has been failing")
+  void firstLoginOfAPoolJustBeforeItsPauseFailsNoQueryAfterIt() throws Exception {
+    pgbouncer = new TestPooler(server);
+    PauseInterceptor proxy = new PauseInterceptor(pgbouncer.getConsoleUrl().port(), threads);
+    pooler =
+        new Pooler(
+            new DatabaseUrl("127.0.0.1", proxy.getPort(), "pgbouncer", "twoshape", Map.of()),
+            new PoolFile(pgbouncer.getPoolFile()));
+    routePool(source);
+    SqlSession first = connectClient();
+    SqlSession second = connectClient();
+    SqlSession console = connectConsole();
+    // An aborted seal leaves the pool without a connection.
+    pooler.pausePool(POOL, ++epoch);
+    waitUntil(() -> isPaused(console) && countPoolConnections(console, "sv_idle") == 0);
+    routePool(source);
+    waitUntil(() -> !isPaused(console));
+
+    SqlSession lock = blockLogins();
+    SqlSession proxyConsole = connectConsole();
+    proxy.beforePause =
+        () -> {
+          proxy.beforePause = () -> {};
+          var _ = startQuery(first);
+          waitUntil(() -> countPoolConnections(proxyConsole, "sv_login") == 1);
+        };
+    pooler.pausePool(POOL, ++epoch);
+    waitUntil(() -> isPaused(console) && countPoolConnections(console, "sv_login") == 0);
+    lock.execute("ROLLBACK");
+    assertQueryWaitsForTheFirstLogin(second);
+  }
+
+  private void repeatLogins(AtomicBoolean stopped) {
+    while (!stopped.get()) {
+      try (SqlSession session =
+          SqlSession.createWithoutSettings(pgbouncer.createUrl(POOL, "app"), TIMEOUT)) {
+        session.connect();
+      }
+    }
   }
 
   private BlockedLogin startBlockedLogin() throws Exception {
@@ -170,7 +327,7 @@ final class PoolerIT {
   private void assertQueryWaitsForTheFirstLogin(SqlSession client) throws Exception {
     SqlSession loginLock = blockLogins();
     SqlSession console = connectConsole();
-    pooler.routePool(POOL, target);
+    routePool(target);
     long waitingCount = countPoolConnections(console, "cl_waiting");
     Future<String> result = startQuery(client);
     waitUntil(() -> result.isDone() || countPoolConnections(console, "cl_waiting") > waitingCount);
@@ -193,13 +350,24 @@ final class PoolerIT {
   }
 
   private void startPooler() throws IOException, InterruptedException {
-    pooler = new Pooler(pgbouncer.getConsoleUrl(), new PoolFile(pgbouncer.getPoolFile()), 1);
-    pooler.routePool(POOL, source);
+    file = new PoolFile(pgbouncer.getPoolFile());
+    pooler = new Pooler(pgbouncer.getConsoleUrl(), file);
+    routePool(source);
   }
 
+  private void routePool(DatabaseUrl url) throws InterruptedException {
+    pooler.routePool(POOL, PoolLine.createForDatabase(url), ++epoch);
+    pooler.runSteps();
+  }
+
+  /** Returns whether a router would acknowledge the seal. */
   private boolean pausePool() throws InterruptedException {
-    pooler.pausePool(POOL);
-    return true;
+    pooler.pausePool(POOL, ++epoch);
+    return pooler.awaitPause(POOL, Duration.ofMillis(100));
+  }
+
+  private void awaitIdlePause(String pool) {
+    waitUntil(() -> pooler.awaitPause(pool, TIMEOUT.multipliedBy(2)));
   }
 
   private SqlSession connectClient() {

@@ -11,11 +11,26 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.CharRange;
 import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class DatabaseUrlTest {
+  @Test
+  void subscriptionParametersReachOnlyTheSubscriber() {
+    DatabaseUrl url =
+        DatabaseUrl.parse(
+            "postgresql://u@public:1/d?sslmode=require&subscription_host=private&subscription_port=2");
+    assertThat(url.formatSubscriberConnectionString())
+        .contains("host='private'", "port='2'", "sslmode='require'")
+        .doesNotContain("subscription");
+    assertThat(url.formatConnectionString())
+        .contains("host='public'", "port='1'")
+        .doesNotContain("subscription");
+    assertThat(url.getJdbcProperties()).containsOnlyKeys("sslmode");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

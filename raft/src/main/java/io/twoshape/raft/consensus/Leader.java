@@ -19,7 +19,7 @@ final class Leader implements Role {
   private final GroupLog log;
   private final Applier applier;
   private final long termStartIndex;
-  private final Map<Integer, Progress> followers = new LinkedHashMap<>();
+  private final Map<Integer, FollowerProgress> followers = new LinkedHashMap<>();
   private final ReadQueue reads = new ReadQueue();
   private final Reconfigurer reconfigurer;
   private Configuration configuration = Configuration.EMPTY;
@@ -42,7 +42,7 @@ final class Leader implements Role {
   }
 
   void stop() {
-    followers.values().forEach(Progress::close);
+    followers.values().forEach(FollowerProgress::close);
     log.getRetained().setActiveFollowerIndex(Long.MAX_VALUE);
     if (announced) {
       replica.stateMachine.onLeadershipLost();
@@ -101,7 +101,7 @@ final class Leader implements Role {
   }
 
   void onReply(int followerId, RaftMessage.AppendReply reply) {
-    Progress follower = followers.get(followerId);
+    FollowerProgress follower = followers.get(followerId);
     if (follower == null) {
       return;
     }
@@ -159,11 +159,11 @@ final class Leader implements Role {
     if (nodeId == node.nodeId) {
       return applier.isReadyToServe() && syncStallTicks < node.timing.getSyncStallTicks();
     }
-    Progress follower = followers.get(nodeId);
+    FollowerProgress follower = followers.get(nodeId);
     return follower != null && follower.health.isHealthy();
   }
 
-  Progress getFollower(int nodeId) {
+  FollowerProgress getFollower(int nodeId) {
     return Objects.requireNonNull(followers.get(nodeId));
   }
 
@@ -189,7 +189,7 @@ final class Leader implements Role {
     if (!replica.hasRole(this)) {
       return;
     }
-    followers.values().forEach(Progress::sendEntries);
+    followers.values().forEach(FollowerProgress::sendEntries);
     // Until an entry of this term commits, the commit index may be behind an earlier leader's.
     if (reads.startRound(Math.max(applier.getCommitIndex(), termStartIndex))) {
       for (int voterId : configuration.getVoters()) {
@@ -221,7 +221,7 @@ final class Leader implements Role {
 
   private void evictEntries() {
     long sentIndex = Long.MAX_VALUE;
-    for (Progress follower : followers.values()) {
+    for (FollowerProgress follower : followers.values()) {
       sentIndex = Math.min(sentIndex, follower.getSentIndex());
     }
     applier.evictEntries(sentIndex);
@@ -230,7 +230,7 @@ final class Leader implements Role {
   private void releaseEntries() {
     long index = Math.min(applier.getAppliedIndex(), log.getRetained().getStateMachineIndex());
     long activeIndex = Long.MAX_VALUE;
-    for (Progress follower : followers.values()) {
+    for (FollowerProgress follower : followers.values()) {
       index = Math.min(index, follower.getNeededIndex());
       activeIndex = Math.min(activeIndex, follower.getActiveIndex());
     }
@@ -256,6 +256,9 @@ final class Leader implements Role {
         .forEach(
             id ->
                 followers.computeIfAbsent(
-                    id, _ -> new Progress(replica, reads, id, () -> hasHealthyQuorumWithout(id))));
+                    id,
+                    _ ->
+                        new FollowerProgress(
+                            replica, reads, id, () -> hasHealthyQuorumWithout(id))));
   }
 }

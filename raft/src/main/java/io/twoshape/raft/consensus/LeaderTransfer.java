@@ -9,11 +9,11 @@ import java.util.List;
  */
 final class LeaderTransfer {
   final int successorId;
-  final Progress successor;
+  final FollowerProgress successor;
   final List<byte[]> heldCommands = new ArrayList<>();
   private int remainingTicks;
 
-  LeaderTransfer(int successorId, Progress successor, Timing timing) {
+  LeaderTransfer(int successorId, FollowerProgress successor, Timing timing) {
     this.successorId = successorId;
     this.successor = successor;
     remainingTicks = timing.electionTicks() / 2 + successor.getLinkTicks();

@@ -100,7 +100,7 @@ final class Reconfigurer {
       return;
     }
     Configuration next =
-        new MembershipPlanner(
+        new ReconfigurationPlanner(
                 goal,
                 current,
                 leader::isHealthy,

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The replica is <em>admitted</em> to quorums once it has a term at least as high as any that it
  * acted in, and a <em>floor</em>: a log position that covers every entry that its acknowledgements
  * can have committed. It supports no candidate behind the floor. Both come from a barrier entry
- * that the leader committed without it, or from polling all other voters, unless one of the {@link
- * Witnesses} objects. The reasoning is in journal/restart-recovery.md.
+ * that the leader committed without it, or from polling all other voters, unless a node objects:
+ * see {@link RecoveryVetoes}. The reasoning is in journal/restart-recovery.md.
  *
  * <p>A replica whose disk matches the {@link io.twoshape.raft.log.BootRecord} has forgotten
  * nothing. It needs only a majority to confirm that the node has not run elsewhere since.
@@ -36,7 +36,7 @@ final class Recovery {
   private final GroupLog log;
   private final long nonce;
   private final boolean trustDisk;
-  private final Witnesses witnesses;
+  private final RecoveryVetoes vetoes;
   private final Set<Integer> contactIds = new TreeSet<>();
   private Map<Integer, RecoveryReply> replies = new TreeMap<>();
   private Map<Integer, RecoveryReply> previousReplies = Map.of();
@@ -56,7 +56,7 @@ final class Recovery {
     nonce = node.loop.getRandom().nextLong(1, Long.MAX_VALUE);
     pollId = nonce;
     this.trustDisk = trustDisk;
-    witnesses = new Witnesses(replica.groupId, node.timing);
+    vetoes = new RecoveryVetoes(replica.groupId, node.timing);
   }
 
   void setGuard(RecoveryGuard guard) {
@@ -99,9 +99,9 @@ final class Recovery {
       return List.of();
     }
     LogSummary best = findBestLog();
-    List<Integer> nodeIds = witnesses.listNodesWithLaterVoters(best);
+    List<Integer> nodeIds = vetoes.listNodesWithLaterVoters(best);
     return nodeIds.isEmpty() && listRequiredPeers(best).isEmpty()
-        ? witnesses.listNodesWithCommitAfter(summarizeOwnLog().position())
+        ? vetoes.listNodesWithCommitAfter(summarizeOwnLog().position())
         : nodeIds;
   }
 
@@ -152,7 +152,7 @@ final class Recovery {
     tickNumber++;
     if (!isCaughtUp()) {
       contactIds.addAll(listRequiredPeers(findBestLog()));
-      contactIds.addAll(listWitnesses());
+      contactIds.addAll(listVetoNodeIds());
       contactIds.remove(node.nodeId);
       contactIds.forEach(this::sendQuery);
       if (trustDisk) {
@@ -187,13 +187,13 @@ final class Recovery {
       replyTicksByPeer.put(senderId, tickNumber);
       RecoveryReply filtered = filterReply(reply);
       replies.put(senderId, filtered);
-      witnesses.onReply(senderId, filtered);
+      vetoes.onReply(senderId, filtered);
       evaluatePoll();
     }
   }
 
   /** An incarnation that began after this process holds no promise that the disk can lack. */
-  void admitFounder() {
+  void admitBootstrapMember() {
     recordAdmission(replica.getTerm(), LogPosition.EMPTY);
   }
 
@@ -250,7 +250,7 @@ final class Recovery {
     if (!requiredIds.stream().allMatch(this::hasUsableReply)
         || voters.isEmpty()
         || Quorum.hasMajorityOfAnySet(best.configuration(), voterId -> !hasEntries(voterId))
-        || !isMembershipConfirmed(best, listWitnesses())
+        || !isMembershipConfirmed(best, listVetoNodeIds())
         || (requiredIds.isEmpty() && !isSoleVoterConfirmed())) {
       return;
     }
@@ -273,7 +273,10 @@ final class Recovery {
     }
   }
 
-  /** Waits for no voter beyond a majority, but for the other witnesses as a full poll does. */
+  /**
+   * Waits for no voter beyond a majority, but for the other nodes that can veto, as a full poll
+   * does.
+   */
   private boolean isDiskConfirmed(LogSummary best) {
     if (!node.bootRecord.isMatched(replica.groupId)) {
       return false;
@@ -282,7 +285,7 @@ final class Recovery {
     return voterIds.equals(log.getLastConfiguration().getPossibleVoters())
         && Quorum.hasQuorum(best.configuration(), id -> hasEntries(id) && knowsOwnLineage(id))
         && isMembershipConfirmed(
-            best, listWitnesses().stream().filter(id -> !voterIds.contains(id)).toList());
+            best, listVetoNodeIds().stream().filter(id -> !voterIds.contains(id)).toList());
   }
 
   private boolean knowsOwnLineage(int nodeId) {
@@ -301,9 +304,9 @@ final class Recovery {
             .map(RecoveryReply::log)
             .reduce(summarizeOwnLog(), LogSummary::selectLater)
             .position();
-    if (tickNumber - pollStartTick >= node.timing.getWitnessTicks()
-        && isMembershipConfirmed(best, listWitnesses())
-        && !witnesses.knowCommitAfter(last)
+    if (tickNumber - pollStartTick >= node.timing.getVetoTimeoutTicks()
+        && isMembershipConfirmed(best, listVetoNodeIds())
+        && !vetoes.hasCommitAfter(last)
         && guard.allowsTrust()) {
       recordAdmission(voterReplies.stream().mapToLong(RecoveryReply::term).max().orElse(0), last);
     }
@@ -311,17 +314,17 @@ final class Recovery {
 
   /** No other voter can supply what an old disk lacks, but a learner may know of it. */
   private boolean isSoleVoterConfirmed() {
-    return !witnesses.knowCommitAfter(summarizeOwnLog().position());
+    return !vetoes.hasCommitAfter(summarizeOwnLog().position());
   }
 
   /** A group that has only its founding entry was permitted to start by other means. */
-  private boolean isMembershipConfirmed(LogSummary best, List<Integer> witnessIds) {
-    return !witnesses.knowLaterVoters(best)
+  private boolean isMembershipConfirmed(LogSummary best, List<Integer> vetoNodeIds) {
+    return !vetoes.hasLaterVoters(best)
         && (best.position().index() <= 1
-            || (guard.isTargetConfirmed() && witnesses.haveAnswered(witnessIds, tickNumber)));
+            || (guard.isTargetConfirmed() && vetoes.haveAnswered(vetoNodeIds, tickNumber)));
   }
 
-  private List<Integer> listWitnesses() {
+  private List<Integer> listVetoNodeIds() {
     return Stream.concat(
             log.getLastConfiguration().membership().learners().stream(),
             replica.getGoal().stream().flatMap(goal -> goal.target().voters().stream()))
@@ -420,7 +423,7 @@ final class Recovery {
   }
 
   private void sendQuery(int peerId) {
-    witnesses.onQuery(peerId, tickNumber);
+    vetoes.onQuery(peerId, tickNumber);
     node.send(peerId, new RecoveryQuery(replica.groupId, pollId));
   }
 }

@@ -96,13 +96,13 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
             Incarnations.computeFirstTerm(incarnation),
             new Configuration(members, 0, 0, List.of(), List.of(), LogTimelines.NONE)));
     if (incarnation > 0) {
-      recovery.admitFounder();
+      recovery.admitBootstrapMember();
     }
     return true;
   }
 
   @Override
-  public void forceSoleVoter(byte[] command) {
+  public void forceSoleVoter(byte[] command, long incarnationMin) {
     if (isSuspended()) {
       return;
     }
@@ -113,7 +113,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
             .filter(id -> id != node.nodeId)
             .toList();
     Membership members = new Membership(List.of(node.nodeId), learnerIds);
-    long term = Incarnations.computeFirstTerm(getIncarnation() + 1);
+    long term = Incarnations.computeFirstTerm(Math.max(getIncarnation() + 1, incarnationMin));
     transitionToFollower(getTerm(), 0);
     log.storeEntry(
         log.getLastIndex() + 1,

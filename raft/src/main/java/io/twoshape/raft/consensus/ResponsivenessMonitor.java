@@ -6,7 +6,9 @@ import java.util.Map;
 
 /**
  * Detects that this node is slow or loses packets: its exchanges are late with every peer. One slow
- * peer or link therefore counts against no other node (journal/half-broken-machines.md).
+ * peer or link therefore counts against no other node (journal/half-broken-machines.md). A node
+ * that is short of CPU time may still answer within that limit, so the lateness of its ticks counts
+ * too.
  */
 final class ResponsivenessMonitor {
   /** Two heartbeat intervals. An older echo of this node's messages is late. */
@@ -27,6 +29,13 @@ final class ResponsivenessMonitor {
   /** Groups leave one by one, so that a node that is merely busy keeps most of them. */
   private static final int TRANSFER_INTERVAL_TICKS = 10;
 
+  /**
+   * Of the time by which ticks are late. A busy node has about 0.03, and a starved one over 0.3.
+   */
+  private static final double STARVED_SHARE = 0.25;
+
+  private static final double UNSTARVED_SHARE = 0.1;
+
   private static final class PeerHistory {
     long echoNanos;
     long receivedNanos;
@@ -42,6 +51,8 @@ final class ResponsivenessMonitor {
 
   private final Map<Integer, PeerHistory> historiesByPeer = new HashMap<>();
   private Responsiveness responsiveness = Responsiveness.UNCERTAIN;
+  private long lastTickNanos;
+  private double starvedShare;
   private boolean slow;
   private int ticksSinceDelay;
   private int degradedTicks;
@@ -50,6 +61,7 @@ final class ResponsivenessMonitor {
   ResponsivenessMonitor(EventLoop loop, Timing timing) {
     this.loop = loop;
     tickNanos = timing.tickInterval().toNanos();
+    lastTickNanos = loop.nanoTime();
     heartbeatAgeNanosMax = 2L * timing.electionTicks() * tickNanos;
   }
 
@@ -84,16 +96,31 @@ final class ResponsivenessMonitor {
         lateShare = Math.min(lateShare, history.lateShare);
       }
     }
-    slow = stateDiskHung || (Double.isFinite(lateShare) && lateShare > SLOW_SHARE);
-    ticksSinceDelay = stateDiskHung ? 0 : Math.min(DEGRADED_TICKS, ticksSinceDelay + 1);
+    boolean impaired = checkStarvation(nowNanos) || stateDiskHung;
+    slow = impaired || (Double.isFinite(lateShare) && lateShare > SLOW_SHARE);
+    ticksSinceDelay = impaired ? 0 : Math.min(DEGRADED_TICKS, ticksSinceDelay + 1);
     // The average stays high for seconds after the last delay, which must not prolong the hold.
     degradedTicks = slow ? DEGRADED_TICKS - ticksSinceDelay : Math.max(0, degradedTicks - 1);
     transferDelayTicks = Math.max(0, transferDelayTicks - 1);
     if (degradedTicks > 0) {
       responsiveness = Responsiveness.DEGRADED;
     } else {
-      responsiveness = lateShare < PROMPT_SHARE ? Responsiveness.PROMPT : Responsiveness.UNCERTAIN;
+      responsiveness =
+          lateShare < PROMPT_SHARE && starvedShare < UNSTARVED_SHARE
+              ? Responsiveness.PROMPT
+              : Responsiveness.UNCERTAIN;
     }
+  }
+
+  /** Records a tick, and returns whether the ticks have been late for a large share of the time. */
+  private boolean checkStarvation(long nowNanos) {
+    long lateNanos =
+        Math.clamp(nowNanos - lastTickNanos - tickNanos, 0, STALL_TICKS_MAX * tickNanos);
+    lastTickNanos = nowNanos;
+    starvedShare +=
+        ((double) lateNanos - starvedShare * (double) (lateNanos + tickNanos))
+            / (double) (WINDOW_TICKS * tickNanos);
+    return starvedShare > STARVED_SHARE;
   }
 
   Responsiveness getOwnResponsiveness() {

@@ -54,7 +54,7 @@ public record Timing(Duration tickInterval, int electionTicks) {
   }
 
   /** Returns how long a recovering replica waits for an optional answer: about 2 s by default. */
-  int getWitnessTicks() {
+  int getVetoTimeoutTicks() {
     return electionTicks * 8;
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file with one group's committed entries of one term, and its format
- * (docs/storage-formats.md). Its name holds all of these components, so start-up opens no file.
+ * (docs/internals/storage-formats.md). Its name holds all of these components, so start-up opens no
+ * file.
  *
  * @param base the entry before the first
  * @param sequence the segment that held the first entry, which tells whether it has expired

@@ -9,7 +9,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of the write-ahead log, and its format (docs/storage-formats.md).
+ * One file of the write-ahead log, and its format (docs/internals/storage-formats.md).
  *
  * @param salt a random value in every record's checksum, which invalidates the old content of a
  *     recycled file

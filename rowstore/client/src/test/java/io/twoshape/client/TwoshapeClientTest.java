@@ -19,7 +19,7 @@ import io.twoshape.protocol.Result;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.rpc.transport.NettyNetwork;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -78,7 +78,8 @@ class TwoshapeClientTest {
         NettyNetwork.listen(
             serverLoop,
             node,
-            new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null));
+            new NodeCredentials(
+                "cluster", "node", TokenDigests.computeDigest("operator"), "app", null));
     serverLoop.execute(
         () ->
             network.register(

@@ -3,19 +3,28 @@ package io.twoshape.storedriver;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.store.control.ControlMessage.Report;
 import io.twoshape.store.control.EpochIdentity;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /** Finds the nodes whose shards have an epoch that this control log has not committed. */
 final class EpochConflicts {
   private final Map<Integer, Long> epochNumbersByNodeId = new TreeMap<>();
+  private final Set<EpochIdentity> expected = new HashSet<>();
   private EpochIdentity committed = EpochIdentity.of(Epoch.INITIAL);
 
   void setEpoch(Epoch epoch) {
     committed = EpochIdentity.of(epoch);
+    expected.removeIf(identity -> identity.number() <= epoch.number());
+  }
+
+  /** Permits a later epoch, which the decider of a delegated seal may publish. */
+  void expectEpoch(Epoch epoch) {
+    expected.add(EpochIdentity.of(epoch));
   }
 
   /**
@@ -23,7 +32,9 @@ final class EpochConflicts {
    */
   Report filterReport(int nodeId, Report report) {
     EpochIdentity reported = report.shardEpoch();
-    if (reported.number() < committed.number() || reported.equals(committed)) {
+    if (reported.number() < committed.number()
+        || reported.equals(committed)
+        || expected.contains(reported)) {
       epochNumbersByNodeId.remove(nodeId);
       return report;
     }

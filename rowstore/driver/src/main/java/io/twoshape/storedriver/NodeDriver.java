@@ -46,6 +46,11 @@ public interface NodeDriver {
     return false;
   }
 
+  /** Returns whether the live store node has not ruled out a promotion since it started. */
+  default boolean isSiteUnconfirmed(int nodeId) {
+    return false;
+  }
+
   /** Returns null if the shard's leader at {@code site} has not reported recently. */
   @Nullable ReplicaSet getReplicaSet(Site site, int shard);
 

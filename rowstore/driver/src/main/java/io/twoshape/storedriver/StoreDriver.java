@@ -17,10 +17,14 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
-import io.twoshape.plan.operation.SqlTransform;
+import io.twoshape.plan.TableDeclarations;
+import io.twoshape.plan.operation.DropColumn;
+import io.twoshape.plan.operation.PlanOperation;
+import io.twoshape.plan.operation.SqlOperation;
 import io.twoshape.store.control.ReplicaRecovery;
 import io.twoshape.store.control.ReplicaSet;
 import io.twoshape.storedriver.placement.PlacementPlanner;
+import io.twoshape.storedriver.upgrade.DiscardGate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -81,17 +85,26 @@ public final class StoreDriver implements DatabaseDriver {
   }
 
   @Override
-  public Optional<Table> inspectPlan(String fileName, String planText, Epoch epoch) {
-    if (Plan.parse(fileName, planText).operations().stream()
-        .anyMatch(
-            operation ->
-                operation instanceof SqlTransform
-                    || operation.getTargets().stream()
-                        .anyMatch(target -> target.sqlType() != null))) {
-      throw new RefusalException(
-          ErrorCode.BAD_REQUEST, "only PostgreSQL supports 'sql_up', 'sql_down' and 'sql_type'");
+  public List<Table> inspectPlan(String fileName, String planText, Epoch epoch) {
+    Plan plan = Plan.parse(fileName, planText);
+    for (String key : TableDeclarations.KEYS) {
+      if (plan.document().find(key).isPresent()) {
+        throw new RefusalException(ErrorCode.BAD_REQUEST, "only PostgreSQL supports '" + key + "'");
+      }
     }
-    return Optional.empty();
+    for (PlanOperation operation : plan.operations()) {
+      if (operation instanceof SqlOperation sqlOperation) {
+        throw sqlOperation.createRefusal();
+      }
+      if (operation instanceof DropColumn drop && drop.keepsDefault()) {
+        throw new RefusalException(
+            ErrorCode.BAD_REQUEST, "only PostgreSQL supports 'keep_default'");
+      }
+      if (operation.getTargets().stream().anyMatch(target -> target.sqlType() != null)) {
+        throw new RefusalException(ErrorCode.BAD_REQUEST, "only PostgreSQL supports 'sql_type'");
+      }
+    }
+    return List.of();
   }
 
   @Override
@@ -127,11 +140,16 @@ public final class StoreDriver implements DatabaseDriver {
       return List.of(new Gate("control-log", false, conflict.get()));
     }
     return switch (query.transition()) {
+      // A restarted site serves once it has no standby. Only a detach carries the operator's word.
+      case Transition.Rollback _ when query.from().replicating() && !query.to().replicating() ->
+          createPromotionProblems().describeUnconfirmedShard(query.from()).stream()
+              .map(reason -> new Gate("site-confirmed", false, reason))
+              .toList();
       case Transition.Expand expand ->
           List.of(
-              createTranslatorGate(expand.table()),
+              createTranslatorGate(expand.tables().getFirst()),
               new DiskSpaceGate(shards, nodes, placement.getMap(), query).createGate());
-      case Transition.Amend amend -> List.of(createTranslatorGate(amend.table()));
+      case Transition.Amend amend -> List.of(createTranslatorGate(amend.tables().getFirst()));
       case Transition.Discard discard when discardGate != null ->
           findTableToScan(discard, query.from()).map(discardGate::createGate).stream().toList();
       default ->
@@ -142,10 +160,14 @@ public final class StoreDriver implements DatabaseDriver {
   }
 
   @Override
-  public Optional<String> pollFault(Transition transition, Epoch from) {
+  public Optional<String> pollFault(Transition transition, Epoch from, boolean force) {
     return transition instanceof Transition.Discard discard && discardGate != null
         ? findTableToScan(discard, from).flatMap(discardGate::pollFault)
         : Optional.empty();
+  }
+
+  private PromotionProblems createPromotionProblems() {
+    return new PromotionProblems(shards, nodes, placement.getMap().getShardCount());
   }
 
   private static Optional<Table> findTableToScan(Transition.Discard discard, Epoch epoch) {
@@ -185,6 +207,7 @@ public final class StoreDriver implements DatabaseDriver {
             Stream.of(
                     "the control log was restored from a backup, and is adopting the store nodes' later membership")
                 .filter(_ -> nodes.isMapOutdated()),
+            createPromotionProblems().describeProblems(epoch),
             describeOutdatedShards(epoch),
             describeDivergence(epoch).stream(),
             stoppedShards,
@@ -200,6 +223,7 @@ public final class StoreDriver implements DatabaseDriver {
         .boxed()
         .flatMap(shard -> Stream.ofNullable(shards.getStatus(epoch.primarySite(), shard)))
         .filter(status -> status.epoch() < epoch.primarySince() - 1)
+        .filter(status -> !PromotionProblems.isSuspended(status))
         .map(
             status ->
                 "shard %d at site %s has epoch %d, from before the cutover of epoch %d; start its nodes on their newest disks, or restore every node from the same backup"

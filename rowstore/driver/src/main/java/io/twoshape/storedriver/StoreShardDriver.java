@@ -3,6 +3,7 @@ package io.twoshape.storedriver;
 import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DelegationDriver;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardDriver;
@@ -46,6 +47,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   private final Network network;
   private final MapHistory mapHistory = new MapHistory();
   private final EpochConflicts conflicts = new EpochConflicts();
+  private final StoreDelegationDriver delegation;
   private ShardMap map = new ShardMap(0, List.of(), List.of(), List.of());
   private List<NodeInfo> storeNodes = List.of();
   private PublishedEpoch published = PublishedEpoch.INITIAL;
@@ -57,6 +59,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   public StoreShardDriver(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
+    delegation = new StoreDelegationDriver(loop, network, () -> map, conflicts);
     network.register(ControlMessage.PROTOCOL, this::onMessage);
     network.register(MirrorMessage.PROTOCOL, this::onMirrorMessage);
   }
@@ -80,6 +83,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       mirroring = null;
     }
     getTerm().orders().close();
+    delegation.endTerm();
     term = null;
     preparation = null;
   }
@@ -88,6 +92,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   public void installEpoch(Epoch epoch) {
     published = published.advanceTo(epoch);
     conflicts.setEpoch(epoch);
+    delegation.onEpochInstalled(epoch);
     if (term != null) {
       term.orders().setEpoch(published);
     } else {
@@ -110,6 +115,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   @Override
   public boolean isAbortOrderedAfterSeal() {
     return true;
+  }
+
+  @Override
+  public Optional<DelegationDriver> getDelegation() {
+    return Optional.of(delegation);
   }
 
   @Override
@@ -271,6 +281,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public boolean isSiteUnconfirmed(int nodeId) {
+    return isLive(nodeId) && getReports().findHeartbeat(nodeId).orElseThrow().siteUnconfirmed();
+  }
+
+  @Override
   public boolean isWarmingUp(int nodeId) {
     return isLive(nodeId) && getReports().findHeartbeat(nodeId).orElseThrow().warmingUp();
   }
@@ -343,6 +358,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   private void onMessage(Peer sender, ControlMessage message) {
+    delegation.onMessage(sender.id(), message);
     if (message instanceof Fetch fetch) {
       sendCommitted(sender.id(), fetch.epoch(), fetch.mapVersion());
       if (term != null && fetch.orderTerm() < term.number()) {

@@ -17,11 +17,13 @@ import io.twoshape.server.config.Topology;
 import io.twoshape.server.config.TopologyFile;
 import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.driver.RowSource;
+import io.twoshape.server.driver.SitePromoter;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.node.NodeService;
-import io.twoshape.storedriver.DiscardGate;
 import io.twoshape.storedriver.StoreDriver;
 import io.twoshape.storedriver.placement.Placement;
+import io.twoshape.storedriver.upgrade.DiscardGate;
+import io.twoshape.storenode.promotion.StorePromoter;
 import io.twoshape.storenode.rows.OldShapeScan;
 import io.twoshape.storenode.rows.StoreRowSource;
 import io.twoshape.storenode.warmup.WarmUpTrigger;
@@ -32,7 +34,7 @@ import java.util.List;
 public final class StoreProvider implements DriverProvider {
   @Override
   public String getName() {
-    return DEFAULT_NAME;
+    return DatabaseConfig.DEFAULT_NAME;
   }
 
   @Override
@@ -92,6 +94,11 @@ public final class StoreProvider implements DriverProvider {
   }
 
   @Override
+  public SitePromoter createPromoter(ClusterDirectory directory) {
+    return new StorePromoter(directory);
+  }
+
+  @Override
   public NodeService createStoreService(NodeRuntime runtime) {
     return new StoreService(runtime, createInitialMap(runtime));
   }
@@ -113,12 +120,7 @@ public final class StoreProvider implements DriverProvider {
             runtime.data().createSubdirectory("rehearsal"),
             runtime.self().role(),
             runtime.config().allowsLinkEmulation())
-        .startWhenReady(
-            runtime.loop(),
-            runtime.bootstrap(),
-            () -> service.findUnreadyReason().isEmpty(),
-            service::setWarmingUp,
-            onEnded);
+        .startWhenReady(runtime.loop(), runtime.bootstrap(), service, onEnded);
   }
 
   /** Returns the map to use until the control log supplies one. */

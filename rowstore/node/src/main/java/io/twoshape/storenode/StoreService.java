@@ -17,7 +17,7 @@ import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.config.MemoryBudget;
 import io.twoshape.server.config.ProcessorBudget;
 import io.twoshape.server.disk.FileDisk;
-import io.twoshape.server.http.EpochSource;
+import io.twoshape.server.http.CommittedEpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.monitoring.MonitoringApi;
 import io.twoshape.server.monitoring.ReplicaMetrics;
@@ -27,6 +27,7 @@ import io.twoshape.server.operator.ControlRecovery;
 import io.twoshape.store.StoreNode;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.storenode.gateway.Gateway;
+import io.twoshape.storenode.promotion.PromotionRoutes;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -93,7 +94,12 @@ final class StoreService implements NodeService {
   }
 
   @Override
-  public void addRoutes(HttpRoutes routes, EpochSource epochs) {
+  public void setLeadershipDeferred(boolean deferred) {
+    store.setLeadershipDeferred(deferred);
+  }
+
+  @Override
+  public void addRoutes(HttpRoutes routes, CommittedEpochSource epochs) {
     new MonitoringApi(runtime.directory(), runtime.self().id(), runtime.loop())
         .addMetricsRoute(
             routes,
@@ -106,6 +112,7 @@ final class StoreService implements NodeService {
                     new TrafficMetrics(store.getTraffic()),
                     new LogMetrics(store.getDiskStatus())));
     new Gateway(this::createRouter, epochs, store.getClock()::getTimeMillis).addRoutes(routes);
+    new PromotionRoutes(store, runtime.loop()).addRoutes(routes);
     routes.add(
         HttpMethod.POST,
         ControlRecovery.PATH,

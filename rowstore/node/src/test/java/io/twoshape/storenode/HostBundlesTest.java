@@ -8,7 +8,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.CredentialFiles;
@@ -75,7 +75,7 @@ final class HostBundlesTest {
 
   @Test
   void documentedUnitCanBeEnabled() {
-    assertThat(Path.of("../../docs/deployment.md"))
+    assertThat(Path.of("../../examples/systemd/twoshape@.service"))
         .content()
         .contains("[Install]\nWantedBy=multi-user.target");
   }
@@ -118,7 +118,7 @@ final class HostBundlesTest {
     Files.writeString(cluster.getBundleDirectory("a2.test").resolve("operator.token"), "outdated");
     Files.writeString(
         cluster.getBundleDirectory("a1.test").resolve("operator.sha256"),
-        Tokens.computeDigest("outdated"));
+        TokenDigests.computeDigest("outdated"));
 
     String operatorToken = cluster.getCredentials().readToken(Peer.Role.OPERATOR);
     for (String host : List.of("a1.test", "a2.test")) {

@@ -91,7 +91,8 @@ final class ClientEndpoint {
       EpochSource epochs,
       Supplier<ShardMap> shardMaps,
       LocalReplicas replicas,
-      TrafficMeter traffic) {
+      TrafficMeter traffic,
+      MirrorLease mirrorLease) {
     this.self = self;
     this.loop = loop;
     this.network = network;
@@ -105,7 +106,7 @@ final class ClientEndpoint {
     preparer = new BatchPreparer(loop);
     prefetcher = new RowPrefetcher(raft);
     sealNotifier = new SealNotifier(network);
-    mirrorLease = new MirrorLease(loop, network);
+    this.mirrorLease = mirrorLease;
   }
 
   void onMessage(Peer client, ClientMessage message) {
@@ -163,6 +164,11 @@ final class ClientEndpoint {
       ShardLeader leader = replicas.findLeader(reply.ticket().shard());
       if (leader != null) {
         leader.getSuccessorWarmer().onReply(reply);
+      }
+    } else if (message instanceof MirrorMessage.DeferTransfer deferral) {
+      ShardLeader leader = replicas.findLeader(deferral.shard());
+      if (leader != null) {
+        leader.getSuccessorWarmer().deferTransferTo(sender.id());
       }
     }
   }
@@ -295,9 +301,12 @@ final class ClientEndpoint {
   private ClientMessage.Reply finishCall(ServerCall call, Result result) {
     ShardReplica replica = replicas.find(call.request().shard());
     ShardLeader leader = replica == null ? null : replica.getLeader();
-    // A recovering replica may have an epoch that a restore has discarded.
+    // A recovering replica may have an epoch that a restore has discarded. A fenced one names the
+    // promotion's, so that the client follows it.
     EpochSummary epoch =
-        replica == null || (leader == null && replica.getContext().group().getStatus().recovering())
+        replica == null
+                || replica.getContext().isFenced()
+                || (leader == null && replica.getContext().group().getStatus().recovering())
             ? epochs.getAnnouncedEpoch().summarize()
             : replica.getContext().state().getCatalog().getSummary();
     traffic.recordReply(call, result);

@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.core.epoch.Promotions;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
@@ -107,7 +108,7 @@ final class LocalReplicas {
   }
 
   /**
-   * Opens the replicas that the map assigns to this node, and steers every group toward its
+   * Opens the replicas that the map assigns to this node, and moves every group toward its
    * placement.
    */
   void followShardMap(boolean bootstrap) {
@@ -202,6 +203,9 @@ final class LocalReplicas {
 
   private void onStreamMessage(int senderId, StreamMessage message) {
     ShardReplica replica = find(message.shard());
+    if (replica != null && isFromDeposedSite(replica.getContext(), message)) {
+      return;
+    }
     if (replica != null && message instanceof StreamMessage.Batch batch) {
       replica.getContext().group().observeIncarnation(batch.incarnation());
     } else if (replica != null && message instanceof StreamMessage.BootstrapPermit permit) {
@@ -213,6 +217,23 @@ final class LocalReplicas {
     if (leader != null) {
       leader.onStreamMessage(senderId, message);
     }
+  }
+
+  /** A site that a promotion deposes must not recreate the group that replaces it. */
+  private static boolean isFromDeposedSite(ShardContext shard, StreamMessage message) {
+    int promotionId =
+        shard
+            .epochs()
+            .getKnownPromotions()
+            .addAll(shard.state().getCommittedEpoch().promotions())
+            .getLastId();
+    return switch (message) {
+      case StreamMessage.Batch batch ->
+          shard.state().getPromotion().isPrepared()
+              || batch.primarySince() < Promotions.computeFirstNumber(promotionId);
+      case StreamMessage.BootstrapPermit _ -> shard.isSuspended();
+      default -> false;
+    };
   }
 
   private void onMaintenanceMessage(int senderId, MaintenanceMessage message) {

@@ -1,9 +1,10 @@
 package io.twoshape.store;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.schema.Table;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.maintenance.ReplicaWorker;
 import io.twoshape.store.maintenance.WorkCoordinator;
@@ -26,7 +27,6 @@ import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.state.SkippedPurges;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +50,7 @@ final class ShardLeader {
   private final SuccessorWarmer successorWarmer;
   private final WorkCoordinator work;
   private final StandbyRecreator recreator;
+  private final ShardPromoter promoter;
   private StreamEnd stream;
 
   /** A copy of the stream's, so that a new stream class does not deoptimize the reply path. */
@@ -101,6 +102,7 @@ final class ShardLeader {
             worker);
     this.recreator =
         new StandbyRecreator(shard, node.loop(), node.epochs(), log, replication.channel());
+    this.promoter = new ShardPromoter(shard, log, node.clock());
     this.stream = createStreamEnd();
     this.requestRate = new RequestRateMeter(node.loop().nanoTime());
     this.roleStartNanos = node.loop().nanoTime();
@@ -136,6 +138,17 @@ final class ShardLeader {
     return requestRate.sampleRequestsPerSecond(node.loop().nanoTime());
   }
 
+  ShardPromoter getPromoter() {
+    return promoter;
+  }
+
+  ShardCopy describeCopy() {
+    return promoter.describeCopy(
+        stream instanceof StreamReceiver receiver
+            ? receiver.computeContactAgeMillis()
+            : ShardCopy.AGE_UNKNOWN);
+  }
+
   WorkCoordinator getWork() {
     return work;
   }
@@ -149,32 +162,44 @@ final class ShardLeader {
    * reach it in the stream.
    */
   void followControlEpoch() {
-    if (stream instanceof StreamReceiver receiver && receiver.isCopyProposed()) {
+    promoter.followPromotions();
+    followEpoch(node.epochs().getAnnouncedEpoch());
+    promoter.recordDetach();
+  }
+
+  /**
+   * Logs {@code abort} directly after the epoch before its seal, unless the log has that seal. The
+   * standby then never gets the seal, so the commit of this entry decides the cutover.
+   */
+  void refuseSeal(Epoch abort) {
+    if (log.getProposedEpoch().number() == abort.number() - 2) {
+      followEpoch(abort);
+    }
+  }
+
+  private void followEpoch(Epoch latest) {
+    if (log.isSuspended()
+        || (stream instanceof StreamReceiver receiver && receiver.isCopyProposed())) {
       return;
     }
-    Epoch latest = node.epochs().getAnnouncedEpoch();
+
     long previousNumber = log.getProposedEpoch().number();
     log.handOverIfDecided(latest.primarySince());
     boolean confirmedPrimary =
         log.isPrimary()
             && latest.number() > 0
             && latest.primarySite() == shard.getSite()
-            && !shard.hasMissedContract();
+            && !shard.getEpochGap().hasMissedContract();
     boolean epochDue = confirmedPrimary && latest.number() > log.getProposedEpoch().number();
     if (!timelineBegun && (epochDue || (confirmedPrimary && log.isWritable()))) {
       timelineBegun = true;
       log.append(new ShardChange.BeginTimeline(node.loop().getRandom().nextLong()));
     }
-    List<Table> purgedTables = SkippedPurges.listTables(shard.state(), latest);
-    // That list is valid for the committed epoch only.
+    // The list of skipped purges is valid for the committed epoch only.
     if (epochDue
-        && (purgedTables.isEmpty()
+        && (SkippedPurges.listTables(shard.state(), latest).isEmpty()
             || log.getProposedEpoch().number() == shard.state().getCommittedEpoch().number())) {
-      log.append(
-          new ShardChange.InstallEpoch(
-              node.catalogs().getCatalog(latest).computeDelta(log.getCatalog()),
-              purgedTables,
-              SkippedPurges.hasUncheckedContract(shard.state(), latest)));
+      log.append(log.createInstallation(latest));
       if (latest.sealed() && stream instanceof StreamSender sender) {
         // The standby commits these changes while the seal commits here.
         sender.sendPendingChanges();
@@ -186,8 +211,8 @@ final class ShardLeader {
   }
 
   /**
-   * Reacts to a committed epoch or site copy. Nothing here waits for a tick, because a cutover's
-   * pause runs through it.
+   * Reacts to a committed epoch, site copy or step of a promotion. Nothing here waits for a tick,
+   * because a cutover's pause runs through it.
    */
   void onEpochCommitted() {
     if (isCommittedPrimary() != (stream instanceof StreamSender)) {
@@ -214,6 +239,9 @@ final class ShardLeader {
   }
 
   void onStreamMessage(int senderId, StreamMessage message) {
+    if (log.isSuspended()) {
+      return;
+    }
     if (stream instanceof StreamSender && message instanceof StreamMessage.Batch batch) {
       log.handOverIfDecided(batch.primarySince());
     }
@@ -234,7 +262,7 @@ final class ShardLeader {
 
   void tick() {
     requests.expireDeferredCalls();
-    if (stream instanceof StreamSender sender) {
+    if (stream instanceof StreamSender sender && !log.isSuspended()) {
       sender.sendPendingChanges();
       work.advanceWork(sender);
     }
@@ -249,7 +277,7 @@ final class ShardLeader {
         shard.group().getTerm(),
         state.getCommittedEpoch().number(),
         state.getPosition(),
-        stream.getStatus(),
+        describeReplication(),
         work.getStatus());
   }
 
@@ -258,6 +286,18 @@ final class ShardLeader {
     log.close();
     stream.close();
     requests.close();
+  }
+
+  private Replication describeReplication() {
+    if (!shard.isSuspended()) {
+      return stream.getStatus();
+    }
+    boolean prepared = shard.state().getPromotion().isPrepared();
+    return new Replication(
+        prepared ? Replication.State.PREPARED : Replication.State.FENCED,
+        Replication.LAG_UNKNOWN,
+        false,
+        0);
   }
 
   private boolean isCommittedPrimary() {

@@ -19,7 +19,6 @@ import io.twoshape.raft.RecoveryGuard;
 import io.twoshape.raft.StateMachine;
 import io.twoshape.store.control.TrustCheck;
 import io.twoshape.store.maintenance.ReplicaWorker;
-import io.twoshape.store.maintenance.RowComparison;
 import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.FollowerUploader;
 import io.twoshape.store.replication.ReceivedCopy;
@@ -41,6 +40,7 @@ import io.twoshape.store.storage.CopyImport;
 import io.twoshape.store.storage.CopyKind;
 import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.TableStorage;
+import io.twoshape.store.upgrade.RowComparison;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +182,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     // At the primary, an abandoned log may be the only copy of acknowledged writes.
     Epoch epoch = node.epochs().getAnnouncedEpoch();
     if (shard.group().isAbandoned()
+        && !shard.isSuspended()
         && epoch.number() > 0
         && epoch.primarySite() != shard.getSite()) {
       return Optional.of("whose group has been restored from a backup");
@@ -259,11 +260,13 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
         retained.reset(state.getPosition());
       }
       case ShardCommand.InstallCopy install -> activateCopy(install.image());
+      case ShardCommand.PromotionCommand step -> applyPromotionCommand(step);
     }
     comparison.startScanIfDue();
     if (leader != null
         && (state.getCommittedEpoch().number() != previousEpoch.number()
-            || command instanceof ShardCommand.InstallCopy)) {
+            || command instanceof ShardCommand.InstallCopy
+            || command instanceof ShardCommand.PromotionCommand)) {
       leader.onEpochCommitted();
     }
   }
@@ -405,8 +408,8 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   }
 
   /**
-   * Steers the group toward its placement. The preferred leader waits for the end of a site copy,
-   * because it may lack a part of the copy, and of a seal, which a transfer would prolong.
+   * Moves the group toward its placement. The preferred leader waits for the end of a site copy,
+   * because it may lack a part of the copy, and of a cutover, which a transfer would prolong.
    */
   void followPlacement() {
     List<Integer> placement = shard.getReplicas(shard.getSite());
@@ -447,7 +450,8 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     return leader != null
         && (leader.hasCopyProgress()
             || comparison.isComparingFollower(preferredLeaderId)
-            || leader.getWork().defersTransferTo(preferredLeaderId)
+            || leader.getWork().isVerifying()
+            || node.mirrorLease().holdsRebalance()
             || node.epochs().getAnnouncedEpoch().sealed()
             || !leader.getSuccessorWarmer().isReady(preferredLeaderId));
   }
@@ -531,6 +535,19 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
       retained.reset(state.getPosition());
     }
     worker.onChangeApplied(change);
+  }
+
+  private void applyPromotionCommand(ShardCommand.PromotionCommand command) {
+    Epoch previousEpoch = state.getCommittedEpoch();
+    state.applyPromotionCommand(command);
+    if (command instanceof ShardCommand.Promote promote) {
+      retained.reset(state.getPosition());
+      worker.onChangeApplied(promote.install());
+      eraseLogIfPurged(previousEpoch, state.getCommittedEpoch());
+    }
+    if (leader != null) {
+      leader.getLog().onPromotionCommandCommitted();
+    }
   }
 
   private void activateCopy(ShardImage image) {

@@ -8,6 +8,7 @@ import io.twoshape.lsm.SortedStores;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.store.control.PlanPreloader;
+import io.twoshape.store.mirror.MirrorLease;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.shard.MedianClock;
@@ -33,6 +34,7 @@ record StoreContext(
     MedianClock clock,
     SessionPressure sessionPressure,
     LatencyGovernor governor,
+    MirrorLease mirrorLease,
     EpochSource epochs,
     Supplier<WorkOrder> workOrders,
     Supplier<ShardMap> shardMaps,

@@ -7,6 +7,7 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Promotions;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -17,7 +18,9 @@ import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.store.control.ControlLink;
 import io.twoshape.store.control.ControlMessage;
-import io.twoshape.store.maintenance.StepScheduler;
+import io.twoshape.store.control.PromotionWatch;
+import io.twoshape.store.maintenance.ReplicaWorkScheduler;
+import io.twoshape.store.mirror.MirrorLease;
 import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.pacing.CatchUpRate;
 import io.twoshape.store.pacing.LatencyGovernor;
@@ -54,6 +57,8 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   /** Also the batching interval of the replication stream. */
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
+  private static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final RaftHost raft;
@@ -63,10 +68,14 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   private final TrafficMeter traffic;
   private final MedianClock clock;
   private final ClientEndpoint clients;
+  private final StoreContext node;
+  private final PromotionWatch promotions;
+  private final PromotionEndpoint promotionEndpoint;
 
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder workOrder = WorkOrder.NONE;
   private boolean warmingUp;
+  private EventLoop.Timer deferralTimer = () -> {};
   private volatile long certificateExpiryMillis = Long.MAX_VALUE;
 
   public StoreNode(
@@ -84,7 +93,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     network.updateNodes(mapFile.getMap().nodes());
     clock = new MedianClock(config.self, loop, network, mapFile::getMap);
     controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
-    StoreContext node =
+    node =
         new StoreContext(
             config.self,
             config.settings,
@@ -104,6 +113,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
                 this::sumSessionBytes),
             new LatencyGovernor(
                 config.settings.speedThreadShare(), config.settings.backgroundTaskCount()),
+            new MirrorLease(loop, network),
             this,
             this::getWorkOrder,
             mapFile::getMap,
@@ -111,8 +121,17 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     raft.getCatchUpLimiter().setSharedRate(new CatchUpRate(node.governor()));
 
     replicas = new LocalReplicas(node, disk);
+    promotions =
+        new PromotionWatch(
+            config.self,
+            loop,
+            network,
+            mapFile::getMap,
+            () -> getReplicas().stream().map(ShardReplica::getContext).toList(),
+            this::onPromotionsChanged);
+    promotionEndpoint = new PromotionEndpoint(replicas, this, promotions, loop);
     traffic = new TrafficMeter(node.loop());
-    new StepScheduler(
+    new ReplicaWorkScheduler(
             node.loop(),
             node.stores(),
             node.governor(),
@@ -130,7 +149,8 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
             node.epochs(),
             node.shardMaps(),
             replicas,
-            traffic);
+            traffic,
+            node.mirrorLease());
     network.register(ClientMessage.PROTOCOL, clients::onMessage);
     network.register(RelayMessage.PROTOCOL, clients::onRelayMessage);
     network.register(MirrorMessage.PROTOCOL, clients::onMirrorMessage);
@@ -166,12 +186,18 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     }
 
     epoch = committed;
+    promotions.onEpoch(committed);
     var _ = controlLink.getPlanPreloader().tryPrepareEpoch(committed);
     replicas.listLeaders().forEach(ShardLeader::followControlEpoch);
     clients.onEpoch(committed);
     if (firstEpoch) {
       replicas.listLeaders().forEach(ShardLeader::releaseDeferredCalls);
     }
+  }
+
+  @Override
+  public void onWithdrawal(Epoch abort) {
+    replicas.listLeaders().forEach(leader -> leader.refuseSeal(abort));
   }
 
   @Override
@@ -247,6 +273,26 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     this.warmingUp = warmingUp;
   }
 
+  /** While {@code deferred}, this node takes back no shard. It can still win an election. */
+  public void setLeadershipDeferred(boolean deferred) {
+    deferralTimer.cancel();
+    if (deferred) {
+      replicas.getAll().forEach(replica -> deferTransfer(replica.getContext()));
+      deferralTimer = node.loop().schedule(DEFERRAL_INTERVAL, () -> setLeadershipDeferred(true));
+    }
+  }
+
+  private void deferTransfer(ShardContext shard) {
+    int leaderId = shard.group().getLeaderId();
+    int selfId = shard.getNodeId();
+    if (leaderId != NodeInfo.NO_NODE
+        && leaderId != selfId
+        && shard.getReplicas(shard.getSite()).getFirst() == selfId) {
+      node.network()
+          .send(leaderId, MirrorMessage.PROTOCOL, new MirrorMessage.DeferTransfer(shard.index()));
+    }
+  }
+
   @Override
   public boolean isDiskTrusted() {
     return raft.isDiskTrusted();
@@ -316,6 +362,32 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     }
   }
 
+  public PromotionEndpoint getPromotionEndpoint() {
+    return promotionEndpoint;
+  }
+
+  @Override
+  public Promotions getKnownPromotions() {
+    return promotions.getKnownPromotions();
+  }
+
+  @Override
+  public boolean isSiteConfirmed() {
+    return promotions.isConfirmed();
+  }
+
+  @Override
+  public void onSiteMessage(int senderId, ControlMessage.SiteMessage message) {
+    promotions.onMessage(senderId, message);
+  }
+
+  private void onPromotionsChanged() {
+    for (ShardLeader leader : replicas.listLeaders()) {
+      leader.getPromoter().followPromotions();
+      leader.releaseDeferredCalls();
+    }
+  }
+
   private void reportNow() {
     controlLink.reportNow();
   }
@@ -327,6 +399,14 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       GroupStatus group = shard.group().getStatus();
       if (!shard.state().isReadable() && shard.isPrimaryIn(shard.state().getCommittedEpoch())) {
         return Optional.of("shard " + shard.index() + " needs a removed translator, or a snapshot");
+      }
+      if (shard.isSuspended()) {
+        return Optional.of(
+            "shard "
+                + shard.index()
+                + (shard.state().getPromotion().isPrepared()
+                    ? " has stopped for a promotion"
+                    : " is fenced by a promotion; 'cluster status' has the remedy"));
       }
       if (group.lost()) {
         return Optional.of("shard " + shard.index() + " has empty disks on most of its nodes");
@@ -361,10 +441,10 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
         return Optional.of(
             "shard " + shard.index() + " is comparing its rows with its peers after the upgrade");
       }
-      if (shard.hasMissedCutover()) {
+      if (shard.getEpochGap().hasMissedCutover()) {
         return Optional.of("shard " + shard.index() + " is older than the last cutover");
       }
-      if (replica.getLeader() != null && shard.hasMissedContract()) {
+      if (replica.getLeader() != null && shard.getEpochGap().hasMissedContract()) {
         return Optional.of(
             "shard "
                 + shard.index()
@@ -373,6 +453,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     }
     if (epoch.number() == 0) {
       return Optional.of("no epoch has arrived from the control leader or the other site");
+    }
+    if (!isSiteConfirmed()
+        && epoch.primarySite() == node.self().site()
+        && !getReplicas().isEmpty()) {
+      return Optional.of(
+          "this site has restarted, and the other site may have been promoted; start that site, or run 'cluster confirm-primary' if it was not");
     }
     if (epoch.sealed() && !controlLink.hasControlLeader()) {
       return Optional.of("a cutover is undecided, and no control leader has answered");

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node needs to authenticate itself and its peers.
  *
- * @param operatorTokenDigest see {@link Tokens#computeDigest}; a store host lacks the token
+ * @param operatorTokenDigest see {@link TokenDigests#computeDigest}; a store host lacks the token
  * @param tls null for plaintext, which is allowed on loopback only
  */
 public record NodeCredentials(
@@ -20,7 +20,9 @@ public record NodeCredentials(
     @Nullable TlsIdentity tls) {
   public NodeCredentials {
     if (Stream.concat(
-                Stream.of(nodeToken, appToken, "").map(String::strip).map(Tokens::computeDigest),
+                Stream.of(nodeToken, appToken, "")
+                    .map(String::strip)
+                    .map(TokenDigests::computeDigest),
                 Stream.of(operatorTokenDigest))
             .distinct()
             .count()
@@ -31,7 +33,9 @@ public record NodeCredentials(
   }
 
   public String getTokenDigest(Peer.Role role) {
-    return role == Peer.Role.OPERATOR ? operatorTokenDigest : Tokens.computeDigest(getToken(role));
+    return role == Peer.Role.OPERATOR
+        ? operatorTokenDigest
+        : TokenDigests.computeDigest(getToken(role));
   }
 
   /** Returns the role that {@code token} grants, or null. Comparisons take constant time. */
@@ -42,7 +46,9 @@ public record NodeCredentials(
     if (isEqual(token, nodeToken)) {
       return Peer.Role.NODE;
     }
-    return isEqual(Tokens.computeDigest(token), operatorTokenDigest) ? Peer.Role.OPERATOR : null;
+    return isEqual(TokenDigests.computeDigest(token), operatorTokenDigest)
+        ? Peer.Role.OPERATOR
+        : null;
   }
 
   /** Returns the credentials with which this node connects to others as {@code role}. */

@@ -3,7 +3,8 @@ package io.twoshape.rpc.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.twoshape.core.cluster.NodeInfo;
@@ -36,7 +37,7 @@ final class Connector {
    * connection closes.
    */
   void connect(NodeInfo target, Protocol.TrafficClass trafficClass, Runnable onEnded) {
-    InitiatorHandshake handshake = new InitiatorHandshake(self, target, trafficClass);
+
     Runnable reportEnd = () -> group.loop.execute(onEnded);
     resolver.resolveHost(
         target.host(),
@@ -52,13 +53,15 @@ final class Connector {
                         + " is not a loopback address and requires TLS; configure the cluster's CA certificate"));
             reportEnd.run();
           } else {
-            new StaggeredConnect(() -> openChannel(target, address.get(), handshake), reportEnd)
+            new StaggeredConnect(() -> openChannel(target, address.get(), trafficClass), reportEnd)
                 .startAttempt();
           }
         });
   }
 
-  private ChannelFuture openChannel(NodeInfo target, InetAddress address, Handshake handshake) {
+  @SuppressWarnings("FutureReturnValueIgnored") // The attempt observes the closed channel.
+  private ChannelFuture openChannel(
+      NodeInfo target, InetAddress address, Protocol.TrafficClass trafficClass) {
     return new Bootstrap()
         .group(group.loop.getNettyLoop())
         .channel(NettyEventLoop.getChannelClass())
@@ -66,16 +69,28 @@ final class Connector {
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .option(ChannelOption.SO_KEEPALIVE, true)
         .handler(
-            new ChannelInitializer<>() {
+            new ChannelInboundHandlerAdapter() {
+              // A TLS engine costs more than a failed attempt, so it waits for the TCP connection.
               @Override
-              protected void initChannel(Channel channel) {
+              public void channelActive(ChannelHandlerContext context) {
+                Channel channel = context.channel();
+                if (group.isClosed()) {
+                  channel.close();
+                  return;
+                }
                 if (tlsContext != null) {
                   channel
                       .pipeline()
                       .addLast(
                           tlsContext.newHandler(channel.alloc(), target.host(), target.port()));
                 }
-                channel.pipeline().addLast(new Connection(group, channel, handshake));
+                channel
+                    .pipeline()
+                    .addLast(
+                        new Connection(
+                            group, channel, new InitiatorHandshake(self, target, trafficClass)));
+                context.fireChannelActive();
+                channel.pipeline().remove(this);
               }
             })
         .connect(address, target.port());

@@ -2,7 +2,7 @@ package io.twoshape.rpc.transport;
 
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.rpc.transport.TransportMessage.Claims;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -31,7 +31,7 @@ abstract class Handshake {
     }
 
     byte[] computeProof(String tokenDigest) {
-      return Tokens.computeMac(tokenDigest, TRANSCRIPT_CODEC.encode(this));
+      return TokenDigests.computeMac(tokenDigest, TRANSCRIPT_CODEC.encode(this));
     }
 
     boolean isProofValid(String tokenDigest, byte[] proof) {

@@ -5,6 +5,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twoshape.core.runtime.EventLoop;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,11 @@ final class HostResolver {
   private static final Executor LOOKUP_THREADS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
+  /** Spares repeated attempts the switch to another thread. The JVM's own cache lasts longer. */
+  private static final Duration CACHE_DURATION = Duration.ofSeconds(2);
+
   private final EventLoop loop;
+  private final Map<String, InetAddress> addressesByHost = new HashMap<>();
   private final Map<String, List<Consumer<Optional<InetAddress>>>> callbacksByHost =
       new HashMap<>();
 
@@ -36,6 +41,11 @@ final class HostResolver {
       onResolved.accept(lookUpAddress(host));
       return;
     }
+    InetAddress cached = addressesByHost.get(host);
+    if (cached != null) {
+      onResolved.accept(Optional.of(cached));
+      return;
+    }
     var callbacks = callbacksByHost.getOrDefault(host, new ArrayList<>());
     callbacks.add(onResolved);
     if (callbacksByHost.putIfAbsent(host, callbacks) == null) {
@@ -45,10 +55,16 @@ final class HostResolver {
             loop.execute(
                 () -> {
                   callbacksByHost.remove(host);
+                  address.ifPresent(resolved -> cacheAddress(host, resolved));
                   callbacks.forEach(callback -> callback.accept(address));
                 });
           });
     }
+  }
+
+  private void cacheAddress(String host, InetAddress address) {
+    addressesByHost.put(host, address);
+    loop.schedule(CACHE_DURATION, () -> addressesByHost.remove(host));
   }
 
   @SuppressWarnings("AddressSelection") // A node listens on the first address of its host.

@@ -5,7 +5,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.rpc.transport.TransportMessage.Claims;
 import java.util.function.Consumer;
 
@@ -17,7 +17,7 @@ final class InitiatorHandshake extends Handshake {
 
   InitiatorHandshake(LocalIdentity self, NodeInfo target, Protocol.TrafficClass trafficClass) {
     this.target = target;
-    tokenDigest = Tokens.computeDigest(self.credentials().token());
+    tokenDigest = TokenDigests.computeDigest(self.credentials().token());
     int targetNodeId = Seeds.isSeed(target) ? NodeInfo.NO_NODE : target.id();
     claims =
         new Claims(

@@ -16,7 +16,7 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.security.TlsIdentity;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -102,7 +102,7 @@ abstract class NetworkFixture {
 
   static NodeCredentials createCredentials(String clusterId, TlsIdentity tls) {
     return new NodeCredentials(
-        clusterId, "node-token", Tokens.computeDigest("operator-token"), "app-token", tls);
+        clusterId, "node-token", TokenDigests.computeDigest("operator-token"), "app-token", tls);
   }
 
   static ServerSocket openServerSocket() throws IOException {

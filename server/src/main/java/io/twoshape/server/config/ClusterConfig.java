@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.server.Json;
-import io.twoshape.server.driver.DriverProvider;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +13,7 @@ import java.util.stream.Stream;
  * The content of {@code cluster.json}.
  *
  * @param local whether {@code cluster start} created the cluster, with every node on this machine
- * @param database the name of the {@link DriverProvider}
+ * @param database the name of the database's {@code DriverProvider}
  * @param driver that provider's own configuration
  * @param replicationFactor 0 if the database has no store nodes
  * @param foundingNodeCount the nodes with ids from 1 to this number hold the first placement
@@ -60,10 +59,6 @@ public record ClusterConfig(
   /** Returns the current nodes, and then the removed ones. */
   public Stream<NodeEntry> streamAllNodes() {
     return Stream.concat(nodes.stream(), removedNodes.stream());
-  }
-
-  public DriverProvider loadProvider() {
-    return DriverProvider.loadProvider(database);
   }
 
   /** Returns what the provider gave to {@link DatabaseConfig#createExternal}. */

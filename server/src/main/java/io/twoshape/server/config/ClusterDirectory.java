@@ -2,15 +2,13 @@ package io.twoshape.server.config;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.util.NetUtil;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Json;
 import io.twoshape.server.disk.FileDisk;
-import io.twoshape.server.driver.DriverProvider;
+import io.twoshape.server.upgrade.ConfigUpgrade;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -18,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -27,8 +24,6 @@ public final class ClusterDirectory {
   static final String CONFIG_FILE = "cluster.json";
   static final String SEEDS_FILE = "seeds.txt";
   static final String DATA_ROOT = "data";
-  private static final List<String> LATER_SETTINGS =
-      List.of("log_retention_mib", "row_compression", "transfer_kib_per_second");
   private static final String SCHEMA_FILE = "initial-schema.yaml";
   private static final String LINK_FILE = "link.json";
 
@@ -165,29 +160,13 @@ public final class ClusterDirectory {
     new FileDisk(path).replaceFile(name, (text + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Gives a file of release 0.1.0 the defaults of the fields that it lacks. */
-  private static byte[] addLaterFields(byte[] content) throws IOException {
-    JsonNode root = Json.MAPPER.readTree(content);
-    JsonNode original = root.deepCopy();
-    if (root instanceof ObjectNode config && root.path("settings") instanceof ObjectNode settings) {
-      config.putIfAbsent("database", config.textNode(DriverProvider.DEFAULT_NAME));
-      config.putIfAbsent("driver", config.objectNode());
-      JsonNode defaults = Json.MAPPER.valueToTree(NodeSettings.DEFAULT);
-      LATER_SETTINGS.forEach(name -> settings.putIfAbsent(name, defaults.get(name)));
-    }
-    // Unchanged content keeps its line numbers for error messages.
-    return root.equals(original)
-        ? content
-        : Json.formatIndented(root).getBytes(StandardCharsets.UTF_8);
-  }
-
   private <T> T readJson(String name, Class<T> type) {
     Path file = path.resolve(name);
     try {
       return Json.MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .readValue(addLaterFields(Files.readAllBytes(file)));
+          .readValue(ConfigUpgrade.addLaterFields(Files.readAllBytes(file)));
     } catch (JsonProcessingException e) {
       String problem =
           e.getCause() instanceof IllegalArgumentException cause

@@ -5,7 +5,7 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.security.TlsIdentity;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.disk.UncheckedIo;
@@ -139,7 +139,7 @@ public final class CredentialFiles {
   }
 
   private String computeOperatorDigest() {
-    return Tokens.computeDigest(readToken(Peer.Role.OPERATOR));
+    return TokenDigests.computeDigest(readToken(Peer.Role.OPERATOR));
   }
 
   private static String readTokenFile(Path file) {

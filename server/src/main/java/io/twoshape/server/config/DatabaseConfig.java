@@ -3,17 +3,16 @@ package io.twoshape.server.config;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.server.Json;
-import io.twoshape.server.driver.DriverProvider;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The database of a new cluster.
  *
- * @param name the name of its {@link DriverProvider}
+ * @param name the name of its {@code DriverProvider}
  * @param replicationFactor a shard's replicas at each site; 0 if there are no store nodes
  * @param schemaFile the first tables; null if the database has a catalog
- * @param driverConfig stored in cluster.json; see {@link ClusterConfig#readDriverConfig}
+ * @param driverConfig stored in cluster.json, as {@code driver}
  */
 public record DatabaseConfig(
     String name,
@@ -21,6 +20,9 @@ public record DatabaseConfig(
     int replicationFactor,
     @Nullable Path schemaFile,
     ObjectNode driverConfig) {
+  /** The database of a topology or cluster.json that names none. */
+  public static final String DEFAULT_NAME = "rowstore";
+
   public DatabaseConfig {
     ConfigurationException.requireRange(
         "the shard count", shardCount, 1, ClusterMembership.SHARD_COUNT_MAX);
@@ -30,11 +32,7 @@ public record DatabaseConfig(
   public static DatabaseConfig createDefault(
       int shardCount, int replicationFactor, Path schemaFile) {
     return new DatabaseConfig(
-        DriverProvider.DEFAULT_NAME,
-        shardCount,
-        replicationFactor,
-        schemaFile,
-        Json.MAPPER.createObjectNode());
+        DEFAULT_NAME, shardCount, replicationFactor, schemaFile, Json.MAPPER.createObjectNode());
   }
 
   /**

@@ -47,7 +47,7 @@ public record NodeSettings(
     boolean linkEmulation,
     boolean pinThreads,
     String jvmOptions) {
-  /** The values of {@code row_compression}; docs/settings.md explains them. */
+  /** The values of {@code row_compression}; docs/reference/settings.md explains them. */
   public enum CompressionScope {
     NONE,
     BULK,

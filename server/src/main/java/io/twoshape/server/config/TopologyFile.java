@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Reads the YAML file of {@code cluster init}; docs/deployment.md describes it. */
+/** Reads the YAML file of {@code cluster init}; docs/guide/deployment.md describes it. */
 public final class TopologyFile {
   private static final int NODE_COUNT_MAX = 10_000;
   private static final Pattern HOST_RANGE =
@@ -38,7 +38,7 @@ public final class TopologyFile {
         callAt(
             root.find("database").orElse(root),
             () ->
-                DriverProvider.loadProvider(root.getText("database", DriverProvider.DEFAULT_NAME)));
+                DriverProvider.loadProvider(root.getText("database", DatabaseConfig.DEFAULT_NAME)));
     allowKeys(
         root,
         provider.listTopologyKeys(),

@@ -7,6 +7,7 @@ import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.server.ClusterException;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
@@ -22,8 +23,10 @@ import java.util.ServiceLoader;
 
 /** One kind of database. {@link ServiceLoader} finds the implementations, which keep no state. */
 public interface DriverProvider {
-  /** The database of a topology or cluster.json that names none. */
-  String DEFAULT_NAME = "rowstore";
+  /** Returns the provider of the cluster's database, or throws {@link ConfigurationException}. */
+  static DriverProvider loadProvider(ClusterConfig config) {
+    return loadProvider(config.database());
+  }
 
   /** Returns the provider called {@code name}, or throws {@link ConfigurationException}. */
   static DriverProvider loadProvider(String name) {
@@ -108,6 +111,13 @@ public interface DriverProvider {
   /** Asks the external databases of {@code site}, and omits those that do not answer. It blocks. */
   default List<DatabaseEpoch> readDatabaseEpochs(ClusterConfig config, Site site) {
     return List.of();
+  }
+
+  /** Connects {@code cluster promote} to the database, or throws {@link ClusterException}. */
+  default SitePromoter createPromoter(ClusterDirectory directory) {
+    throw new ClusterException(
+        "the driver of database '%s' cannot promote a site; nothing was changed"
+            .formatted(getName()));
   }
 
   /** Starts the service of a node whose role is {@code store}. */

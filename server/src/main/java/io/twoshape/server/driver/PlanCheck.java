@@ -10,7 +10,7 @@ import java.util.Map;
  * @param table the live table, with the plan attached unless a blocker prevents that
  * @param outcomes the sampled rows, each under one outcome; an absent outcome is not printed
  * @param sampledAllRows whether the sample is the whole table
- * @param estimates lines about the migration's cost; may be empty
+ * @param estimates lines about the migration's cost or its options; may be empty
  */
 public record PlanCheck(
     Table table,

@@ -19,8 +19,8 @@ public interface RowSource extends AutoCloseable {
   /** Returns the tables, each with its current migration. */
   List<Table> listTables();
 
-  /** Validates {@code plan} against its live table and tries it on a sample. Changes nothing. */
-  PlanCheck checkPlan(Plan plan, PlanCheck.Options options);
+  /** Validates the plan of each live table, and tries it on a sample. Changes nothing. */
+  List<PlanCheck> checkPlan(List<Plan> plans, PlanCheck.Options options);
 
   /** Calls {@code onPage}, on the calling thread, with the rows that have {@code problem}. */
   void listProblemRows(Table table, RowProblem problem, Consumer<List<ProblemRow>> onPage);

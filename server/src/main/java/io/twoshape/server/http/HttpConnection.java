@@ -147,7 +147,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return channel.remoteAddress().getHostString();
   }
 
-  EpochSource getEpochs() {
+  CommittedEpochSource getEpochs() {
     return server.getEpochs();
   }
 

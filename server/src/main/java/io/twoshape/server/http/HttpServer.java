@@ -29,7 +29,7 @@ public final class HttpServer {
 
   private final HttpRoutes routes;
   private final NodeCredentials credentials;
-  private final EpochSource epochs;
+  private final CommittedEpochSource epochs;
   private final @Nullable SslContext tls;
   private final Semaphore connectionPermits = new Semaphore(CONNECTION_COUNT_MAX);
 
@@ -38,11 +38,15 @@ public final class HttpServer {
   /** Separate from {@link #bodyBudget}, because callers without a token can fill it. */
   private final BodyBudget inputBudget;
 
-  public HttpServer(HttpRoutes routes, NodeCredentials credentials, EpochSource epochs) {
+  public HttpServer(HttpRoutes routes, NodeCredentials credentials, CommittedEpochSource epochs) {
     this(routes, credentials, epochs, PlatformDependent.maxDirectMemory() / 4);
   }
 
-  HttpServer(HttpRoutes routes, NodeCredentials credentials, EpochSource epochs, long budgetBytes) {
+  HttpServer(
+      HttpRoutes routes,
+      NodeCredentials credentials,
+      CommittedEpochSource epochs,
+      long budgetBytes) {
     bodyBudget = new BodyBudget(budgetBytes);
     inputBudget = new BodyBudget(budgetBytes);
     this.routes = routes;
@@ -77,7 +81,7 @@ public final class HttpServer {
     return bodyBudget;
   }
 
-  EpochSource getEpochs() {
+  CommittedEpochSource getEpochs() {
     return epochs;
   }
 

@@ -70,7 +70,7 @@ final class NodeCommandLine {
       // cannot help, since the young generation's size is capped.
       command.add("-XX:GCTimeRatio=1");
     }
-    DriverProvider provider = config.loadProvider();
+    DriverProvider provider = DriverProvider.loadProvider(config);
     command.addAll(provider.selectJvmOptions(node.role(), colocatedCount));
     Arrays.stream(config.settings().jvmOptions().split(" "))
         .filter(option -> !option.isEmpty())

@@ -3,6 +3,7 @@ package io.twoshape.server.launcher;
 import io.twoshape.server.Posix;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.node.FatalErrors;
 import io.twoshape.server.node.Node;
 import java.io.IOException;
@@ -34,7 +35,9 @@ public final class NodeMain {
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
     ClusterConfig config = directory.getConfig();
     NativeLibraries.loadLibraries(
-        directory.getPath(), config.tls(), config.loadProvider()::loadNativeLibraries);
+        directory.getPath(),
+        config.tls(),
+        DriverProvider.loadProvider(config)::loadNativeLibraries);
     Node.start(directory, Integer.parseInt(arguments[1]));
     OldGenerationCollector.startIfSerial();
     if (lifetime == Lifetime.CHILD) {

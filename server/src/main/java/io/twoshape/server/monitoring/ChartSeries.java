@@ -18,7 +18,11 @@ final class ChartSeries {
   private static final int RATE_INTERVAL_COUNT = 3;
 
   /** The counters of all store nodes at one time. */
-  record Reading(long timeMillis, long lagMillis, long liveNodeCount, TrafficTotals traffic) {}
+  record Reading(
+      long timeMillis, long lagMillis, long liveNodeCount, TrafficTotals traffic, RowRates rows) {}
+
+  /** Rows per second in PostgreSQL's primary databases; null if unknown. */
+  record RowRates(@Nullable Long reads, @Nullable Long writes) {}
 
   /**
    * One point of each chart. A null value is a gap: the lag is unknown, or there was no request.
@@ -28,7 +32,8 @@ final class ChartSeries {
       @Nullable Long lagMillis,
       @Nullable Double readLatencyMillis,
       @Nullable Double writeLatencyMillis,
-      List<ShapeRate> shapes) {}
+      List<ShapeRate> shapes,
+      RowRates rows) {}
 
   /** Requests per second. */
   record ShapeRate(String table, String shape, double reads, double writes, double refusals) {}
@@ -68,7 +73,8 @@ final class ChartSeries {
         computeTailLatency(first.traffic().writeLatency(), last.traffic().writeLatency()),
         last.traffic().shapes().stream()
             .map(shape -> computeRate(first.traffic(), shape, seconds))
-            .toList());
+            .toList(),
+        last.rows());
   }
 
   private static @Nullable Double computeTailLatency(LatencyCounts first, LatencyCounts last) {

@@ -19,6 +19,7 @@ record ClusterMetrics(@Nullable Status status) implements MetricSource {
       addMigrationMetrics(metrics, status);
       addWorkMetrics(metrics, status.work());
       status.databases().forEach(database -> addDatabaseMetrics(metrics, database));
+      status.shardProgress().forEach(shard -> addShardMetrics(metrics, shard));
       for (Site site : Site.values()) {
         addSiteMetrics(metrics, status, site);
       }
@@ -71,6 +72,37 @@ record ClusterMetrics(@Nullable Status status) implements MetricSource {
             bytes ->
                 metrics.addGauge(
                     "wal.remaining.bytes", "Further WAL until the slot is lost.", bytes, tags));
+    Optional.ofNullable(database.remainingWalSeconds())
+        .ifPresent(
+            seconds ->
+                metrics.addGauge(
+                    "wal.remaining.seconds",
+                    "Time until the slot is lost, if its stream stops now.",
+                    seconds,
+                    tags));
+  }
+
+  private static void addShardMetrics(MetricSet metrics, Status.ShardProgress shard) {
+    String index = Integer.toString(shard.shard());
+    if (shard.lagMillis() != Status.UNKNOWN) {
+      metrics.addGauge(
+          "shard.lag.seconds", "The standby's lag.", shard.lagMillis() / 1000.0, "shard", index);
+    }
+    Status.Task task = shard.task();
+    if (task == null) {
+      return;
+    }
+    String[] tags = {"shard", index, "task", task.name()};
+    Status.Progress progress = task.progress();
+    metrics.addGauge(
+        "shard.task.ratio", "The finished share of the task.", progress.computeFraction(), tags);
+    if (progress.etaSeconds() != Status.UNKNOWN) {
+      metrics.addGauge(
+          "shard.task.remaining.seconds",
+          "The task's remaining time.",
+          progress.etaSeconds(),
+          tags);
+    }
   }
 
   private static void addWorkMetrics(MetricSet metrics, Status.BackgroundWork work) {

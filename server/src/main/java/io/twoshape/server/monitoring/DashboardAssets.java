@@ -23,7 +23,8 @@ final class DashboardAssets {
     addRoute(routes, "/assets/dashboard.css", "dashboard.css", "text/css");
     addRoute(routes, "/assets/icon.svg", "icon.svg", "image/svg+xml");
     for (String script :
-        List.of("main.js", "chart.js", "dom.js", "format.js", "panels.js", "sites.js")) {
+        List.of(
+            "main.js", "chart.js", "dom.js", "format.js", "panels.js", "shards.js", "sites.js")) {
       addRoute(routes, "/assets/" + script, script, "text/javascript");
     }
   }

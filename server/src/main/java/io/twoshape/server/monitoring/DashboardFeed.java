@@ -1,6 +1,7 @@
 package io.twoshape.server.monitoring;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
@@ -40,7 +41,12 @@ final class DashboardFeed {
               status.timeMillis(),
               status.replicating() ? status.lagMillis() : Status.UNKNOWN,
               status.nodes().stream().filter(Status.NodeHealth::live).count(),
-              status.traffic()));
+              status.traffic(),
+              new ChartSeries.RowRates(
+                  status.sumPrimaryDatabases(DatabaseStatistics::rowsReadPerSecond).orElse(null),
+                  status
+                      .sumPrimaryDatabases(DatabaseStatistics::rowsWrittenPerSecond)
+                      .orElse(null))));
     }
   }
 

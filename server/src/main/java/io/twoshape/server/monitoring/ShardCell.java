@@ -36,6 +36,7 @@ record ShardCell(
       case CONNECTING, STREAMING, DIVERGED ->
           replication.lagMillis() >= LAGGING_MILLIS_MIN ? "lagging" : classifyWork(status.work());
       case OFF, STANDBY -> classifyWork(status.work());
+      case PREPARED, FENCED -> "degraded";
     };
   }
 

@@ -1,15 +1,18 @@
 package io.twoshape.server.node;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.ControlPeers;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.access.AccessMonitor;
 import io.twoshape.server.driver.DriverProvider;
-import io.twoshape.server.http.EpochSource;
+import io.twoshape.server.http.CommittedEpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.monitoring.MonitoringApi;
 import io.twoshape.server.operator.OperatorApi;
+import java.util.List;
 import java.util.Optional;
 
 /** The control log, the orchestrator and the operator API. */
@@ -40,6 +43,10 @@ final class ControlService implements NodeService {
             runtime.network(),
             driver);
     int nodeId = runtime.self().id();
+    Network network =
+        new SignedNetwork(
+            nodeId, runtime.directory().getCredentials().deriveControlKey(), runtime.network());
+    driver.connectPeers(new ControlPeers(nodeId, network, () -> listControlNodes(control)));
     driver
         .createProbe()
         .ifPresent(
@@ -47,14 +54,17 @@ final class ControlService implements NodeService {
                 AccessMonitor.start(
                     nodeId,
                     runtime.loop(),
-                    new SignedNetwork(
-                        nodeId,
-                        runtime.directory().getCredentials().deriveControlKey(),
-                        runtime.network()),
+                    network,
                     control,
                     driver.getShards()::getStatus,
                     probe));
     return control;
+  }
+
+  private static List<NodeInfo> listControlNodes(ControlNode control) {
+    return control.getMembership().nodes().stream()
+        .filter(node -> node.role() == NodeInfo.Role.CONTROL)
+        .toList();
   }
 
   @Override
@@ -77,7 +87,7 @@ final class ControlService implements NodeService {
   }
 
   @Override
-  public void addRoutes(HttpRoutes routes, EpochSource epochs) {
+  public void addRoutes(HttpRoutes routes, CommittedEpochSource epochs) {
     new MonitoringApi(runtime.directory(), runtime.self().id(), runtime.loop())
         .addControlRoutes(routes, control);
     new OperatorApi(

@@ -64,7 +64,7 @@ public final class Node {
   /** Starts node {@code nodeId} in this process, and returns once it listens. */
   public static void start(ClusterDirectory directory, int nodeId) {
     NodeRuntime runtime = openRuntime(directory, nodeId);
-    DriverProvider provider = runtime.config().loadProvider();
+    DriverProvider provider = DriverProvider.loadProvider(runtime.config());
     Node node = new Node(runtime, provider);
     runtime.loop().execute(runtime.transport()::startAccepting);
     runtime.loop().execute(runtime.raft()::startBootstrap);

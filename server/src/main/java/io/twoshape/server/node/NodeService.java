@@ -1,7 +1,7 @@
 package io.twoshape.server.node;
 
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.server.http.EpochSource;
+import io.twoshape.server.http.CommittedEpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import java.util.Optional;
 
@@ -16,5 +16,8 @@ public interface NodeService {
   /** Announces the start and the end of a warm-up. Call it on the node's loop. */
   default void setWarmingUp(boolean warmingUp) {}
 
-  void addRoutes(HttpRoutes routes, EpochSource epochs);
+  /** Sets whether the node declines to take back its shards. Call it on the node's loop. */
+  default void setLeadershipDeferred(boolean deferred) {}
+
+  void addRoutes(HttpRoutes routes, CommittedEpochSource epochs);
 }

@@ -7,7 +7,7 @@ import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.raft.BootstrapMessage;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import java.security.MessageDigest;
 import java.util.HashSet;
 import java.util.List;
@@ -100,7 +100,7 @@ final class SignedNetwork implements Network {
   }
 
   private byte[] computeMac(int senderId, int receiverId, Protocol<?> protocol, byte[] message) {
-    return Tokens.computeMac(
+    return TokenDigests.computeMac(
         key, MAC_INPUT_CODEC.encode(new MacInput(senderId, receiverId, protocol.id(), message)));
   }
 

@@ -17,13 +17,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /**
  * Restarts the control log from the longest copy at the primary site, after the permanent loss of
@@ -46,18 +44,17 @@ public final class ControlRecovery {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
   private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
-  private static final int CONCURRENT_REQUEST_COUNT_MAX = 256;
 
   private final ClusterDirectory directory;
   private final DriverProvider provider;
   private final Site lostSite;
-  private final NodeHttpClient http;
+  private final NodeSurvey survey;
 
   public ControlRecovery(ClusterDirectory directory, DriverProvider provider, Site lostSite) {
     this.provider = provider;
     this.directory = directory;
     this.lostSite = lostSite;
-    http = new NodeHttpClient(directory);
+    survey = new NodeSurvey(directory);
   }
 
   /** Changes nothing. */
@@ -71,7 +68,7 @@ public final class ControlRecovery {
         directory.getConfig().nodes().stream()
             .filter(node -> node.role() == NodeInfo.Role.CONTROL)
             .toList();
-    return queryNodes(controlNodes, PATH, LogEnd.class).values().stream()
+    return survey.queryNodes(controlNodes, PATH, LogEnd.class).values().stream()
         .map(LogEnd::epoch)
         .max(Comparator.comparingLong(Epoch::number))
         .orElse(Epoch.INITIAL);
@@ -81,13 +78,15 @@ public final class ControlRecovery {
   public void recoverLog() {
     Map.Entry<NodeEntry, RecoveryRequest> longest = selectLongestLog();
     try {
-      http.sendRequest(
-          longest.getKey(),
-          "POST",
-          PATH,
-          new Request(lostSite),
-          Request.class,
-          RECOVERY_TIMEOUT_MILLIS);
+      survey
+          .getHttpClient()
+          .sendRequest(
+              longest.getKey(),
+              "POST",
+              PATH,
+              new Request(lostSite),
+              Request.class,
+              RECOVERY_TIMEOUT_MILLIS);
     } catch (IOException e) {
       throw new ClusterException(
           "unknown outcome of the recovery: " + e.getMessage() + "; run the command again", e);
@@ -97,26 +96,21 @@ public final class ControlRecovery {
   }
 
   Map.Entry<NodeEntry, RecoveryRequest> selectLongestLog() {
-    requireSiteSilent();
-    List<NodeEntry> survivors = listNodes(lostSite.getOther());
-    List<NodeEntry> controlNodes =
-        survivors.stream().filter(node -> node.role() == NodeInfo.Role.CONTROL).toList();
-    List<NodeEntry> storeNodes =
-        survivors.stream().filter(node -> node.role() == NodeInfo.Role.STORE).toList();
+    refuseIfPresent(survey.findRunningNodes(lostSite));
+    if (!queryDatabases(lostSite).isEmpty()) {
+      throw createRefusal("a database of site " + lostSite + " still runs");
+    }
+    List<NodeEntry> controlNodes = survey.listNodes(lostSite.getOther(), NodeInfo.Role.CONTROL);
+    List<NodeEntry> storeNodes = survey.listNodes(lostSite.getOther(), NodeInfo.Role.STORE);
     Set<NodeEntry> leaders =
-        queryNodes(controlNodes, "/v1/leader", OperatorApi.Leader.class).keySet();
+        survey.queryNodes(controlNodes, "/v1/leader", OperatorApi.Leader.class).keySet();
     if (!leaders.isEmpty() && storeNodes.isEmpty()) {
       throw createRefusal(HAS_LEADER_REASON);
     }
 
-    Map<NodeEntry, LogEnd> logEnds = queryNodes(controlNodes, PATH, LogEnd.class);
+    Map<NodeEntry, LogEnd> logEnds = survey.queryNodes(controlNodes, PATH, LogEnd.class);
     logEnds.values().removeIf(end -> end.epoch().number() == 0);
-    if (2 * logEnds.size() <= controlNodes.size()) {
-      throw createRefusal(
-          "only %d of the %d control nodes of site %s run with a copy of the log; start the others"
-              .formatted(logEnds.size(), controlNodes.size(), lostSite.getOther()));
-    }
-
+    refuseIfPresent(survey.findMissingLogs(lostSite.getOther(), logEnds.size()));
     Map.Entry<NodeEntry, LogEnd> longest =
         Collections.max(
             logEnds.entrySet(),
@@ -177,7 +171,7 @@ public final class ControlRecovery {
 
   private ClusterException createFailoverRefusal(long epochNumber) {
     return createRefusal(
-        "site %s is primary in epoch %d, and there is no failover"
+        "site %s is primary in epoch %d, so only 'cluster promote' can open the other site"
             .formatted(lostSite, epochNumber));
   }
 
@@ -193,7 +187,8 @@ public final class ControlRecovery {
     Epoch newest = logged;
     Deadline deadline = Deadline.after(ELECTION_TIMEOUT);
     while (true) {
-      Map<NodeEntry, StoreReply> replies = queryNodes(storeNodes, "POST", PATH, StoreReply.class);
+      Map<NodeEntry, StoreReply> replies =
+          survey.queryNodes(storeNodes, "POST", PATH, null, StoreReply.class);
       for (StoreReply reply : replies.values()) {
         ledShards.addAll(reply.shards());
         newest = selectLater(newest, epochSelector.apply(reply));
@@ -211,46 +206,9 @@ public final class ControlRecovery {
     }
   }
 
-  private void requireSiteSilent() {
-    List<Integer> runningIds =
-        queryNodes(listNodes(lostSite), "/healthz", Object.class).keySet().stream()
-            .map(NodeEntry::id)
-            .toList();
-    if (!runningIds.isEmpty()) {
-      throw createRefusal("nodes %s of site %s still run".formatted(runningIds, lostSite));
-    }
-    if (!queryDatabases(lostSite).isEmpty()) {
-      throw createRefusal("a database of site " + lostSite + " still runs");
-    }
-  }
-
-  private List<NodeEntry> listNodes(Site site) {
-    return directory.getConfig().nodes().stream().filter(node -> node.site() == site).toList();
-  }
-
-  /** Returns the replies of the nodes that answer with status 200. */
-  private <T> Map<NodeEntry, T> queryNodes(List<NodeEntry> nodes, String path, Class<T> replyType) {
-    return queryNodes(nodes, "GET", path, replyType);
-  }
-
-  private <T> Map<NodeEntry, T> queryNodes(
-      List<NodeEntry> nodes, String method, String path, Class<T> replyType) {
-    Map<NodeEntry, T> replies = new LinkedHashMap<>();
-    nodes.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                CONCURRENT_REQUEST_COUNT_MAX,
-                node -> Map.entry(node, queryNode(node, method, path, replyType))))
-        .forEach(reply -> reply.getValue().ifPresent(value -> replies.put(reply.getKey(), value)));
-    return replies;
-  }
-
-  private <T> Optional<T> queryNode(
-      NodeEntry node, String method, String path, Class<T> replyType) {
-    try {
-      return Optional.of(http.sendRequest(node, method, path, null, replyType));
-    } catch (IOException _) {
-      return Optional.empty();
+  private static void refuseIfPresent(Optional<String> reason) {
+    if (reason.isPresent()) {
+      throw createRefusal(reason.get());
     }
   }
 

@@ -11,14 +11,17 @@ import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.orchestrator.promotion.PromotionRequest;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,30 +88,64 @@ public final class OperatorApi {
         Peer.Role.OPERATOR,
         exchange -> {
           ControlRecovery.Request request = exchange.readJson(ControlRecovery.Request.class);
-          Thread.startVirtualThread(() -> recoverLog(exchange, request));
+          startForcedChange(exchange, current -> recoverLog(exchange, current, request));
+        });
+    routes.add(
+        HttpMethod.GET,
+        SitePromotion.PATH,
+        Peer.Role.OPERATOR,
+        exchange -> loop.execute(() -> control.readCopy(exchange::sendJson)));
+    routes.add(
+        HttpMethod.POST,
+        SitePromotion.PATH,
+        Peer.Role.OPERATOR,
+        exchange -> {
+          SitePromotion.Request request = exchange.readJson(SitePromotion.Request.class);
+          startForcedChange(exchange, current -> promoteSite(exchange, current, request));
         });
   }
 
-  private void recoverLog(HttpExchange exchange, ControlRecovery.Request request) {
-    try {
-      ClusterDirectory current = ClusterDirectory.open(directory.getPath());
-      ControlNode.RecoveryRequest checked =
-          new ControlRecovery(current, current.getConfig().loadProvider(), request.lostSite())
-              .selectLongestLog()
-              .getValue();
-      loop.execute(
-          () ->
-              control.forceRecovery(
-                  checked,
-                  refusal ->
-                      refusal.ifPresentOrElse(
-                          reason -> exchange.sendError(ErrorCode.BAD_REQUEST, reason),
-                          () -> exchange.sendJson(request))));
-    } catch (RuntimeException e) {
-      exchange.sendError(
-          e instanceof ClusterException ? ErrorCode.BAD_REQUEST : ErrorCode.UNAVAILABLE,
-          String.valueOf(e.getMessage()));
-    }
+  /**
+   * Runs {@code change}, which blocks while it asks other nodes, with the current configuration.
+   */
+  private void startForcedChange(HttpExchange exchange, Consumer<ClusterDirectory> change) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            change.accept(ClusterDirectory.open(directory.getPath()));
+          } catch (RuntimeException e) {
+            exchange.sendError(
+                e instanceof ClusterException ? ErrorCode.BAD_REQUEST : ErrorCode.UNAVAILABLE,
+                String.valueOf(e.getMessage()));
+          }
+        });
+  }
+
+  private void recoverLog(
+      HttpExchange exchange, ClusterDirectory current, ControlRecovery.Request request) {
+    ControlNode.RecoveryRequest checked =
+        new ControlRecovery(
+                current, DriverProvider.loadProvider(current.getConfig()), request.lostSite())
+            .selectLongestLog()
+            .getValue();
+    loop.execute(
+        () -> control.forceRecovery(checked, refusal -> sendOutcome(exchange, refusal, request)));
+  }
+
+  private void promoteSite(
+      HttpExchange exchange, ClusterDirectory current, SitePromotion.Request request) {
+    PromotionRequest checked =
+        new SitePromotion(current, request.lostSite()).checkRequest(self, request);
+    loop.execute(
+        () ->
+            control.forcePromotion(
+                checked, refusal -> sendOutcome(exchange, refusal, checked.promoted())));
+  }
+
+  private static void sendOutcome(HttpExchange exchange, Optional<String> refusal, Object reply) {
+    refusal.ifPresentOrElse(
+        reason -> exchange.sendError(ErrorCode.BAD_REQUEST, reason),
+        () -> exchange.sendJson(reply));
   }
 
   private void addLeaderQuery(HttpRoutes routes, String path, Supplier<@Nullable Object> query) {

@@ -64,16 +64,19 @@ public final class OperatorClient {
    */
   public static CommandRequest createRequest(
       Command command, long expectedEpoch, Duration age, @Nullable Duration timeout) {
-    String operator =
-        Objects.requireNonNullElse(
-            System.getenv("TWOSHAPE_OPERATOR"), System.getProperty("user.name"));
     return new CommandRequest(
         UUID.randomUUID().toString(),
-        operator,
+        getOperatorName(),
         expectedEpoch,
         command,
         age.toMillis(),
         timeout == null ? CommandRequest.NO_TIMEOUT : Math.max(1, timeout.toMillis()));
+  }
+
+  /** Returns who appears in the history. */
+  static String getOperatorName() {
+    return Objects.requireNonNullElse(
+        System.getenv("TWOSHAPE_OPERATOR"), System.getProperty("user.name"));
   }
 
   /** Builds the JSON readers that the first call would otherwise wait for. */

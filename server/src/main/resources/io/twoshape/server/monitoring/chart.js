@@ -1,4 +1,4 @@
-import { createLegend, createSvgElement, setContent } from "./dom.js";
+import { createLegend, createNote, createSvgElement, setContent } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
 
 const HEIGHT = 168;
@@ -26,19 +26,31 @@ export function renderCharts({ status, epochs }, samples) {
   const epochChanges = epochs.filter((entry) => entry.time_millis >= start);
   const data = { start, end, samples, epochChanges };
   renderChart("traffic", data, RATE_AXIS, listTrafficSeries(status));
-  renderChart("latency", data, DURATION_AXIS, [
-    { label: "writes", className: "series-2", getValue: (sample) => sample.write_latency_millis },
-    { label: "reads", className: "series-3", getValue: (sample) => sample.read_latency_millis },
-  ]);
+  renderLatency(status, data);
   renderChart("lag", data, DURATION_AXIS, [
     { label: "lag", className: "series-1", getValue: (sample) => sample.lag_millis },
   ]);
 }
 
-function listTrafficSeries({ traffic, databases }) {
-  // PostgreSQL does not count requests by shape.
+function renderLatency({ databases }, data) {
   if (databases.length > 0) {
-    return [{ label: "requests", className: "series-0", getValue: () => null }];
+    const text = "There is no data, because applications connect to PostgreSQL directly.";
+    setContent("latency", createNote(text));
+    return;
+  }
+  renderChart("latency", data, DURATION_AXIS, [
+    { label: "writes", className: "series-2", getValue: (sample) => sample.write_latency_millis },
+    { label: "reads", className: "series-3", getValue: (sample) => sample.read_latency_millis },
+  ]);
+}
+
+function listTrafficSeries({ traffic, databases }) {
+  // PostgreSQL counts rows, and not requests by shape.
+  if (databases.length > 0) {
+    return [
+      { label: "rows written", className: "series-2", getValue: ({ rows }) => rows.writes },
+      { label: "rows read", className: "series-3", getValue: ({ rows }) => rows.reads },
+    ];
   }
   const getLabel = ({ table, shape }) => `${table} ${shape}`;
   const sumRates = (rates, getRate) =>

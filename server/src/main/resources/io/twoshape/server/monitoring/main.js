@@ -9,6 +9,7 @@ import {
   renderTimeline,
   renderWork,
 } from "./panels.js";
+import { renderShardTable } from "./shards.js";
 import { renderSite } from "./sites.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
@@ -105,6 +106,7 @@ function renderState() {
   renderGates(status);
   renderStragglers(status);
   renderTimeline(state.epochs);
+  renderShardTable(status);
 }
 
 function pollState() {

@@ -11,6 +11,7 @@ const PHASES = [
   "contract",
 ];
 const UNKNOWN = -1;
+const WHOLE_DATABASE = "(all)";
 const STRAGGLER_ROW_COUNT_MAX = 500;
 
 export function renderOverview(status) {
@@ -113,7 +114,11 @@ export function renderStragglers({ migration, app_servers: usages }) {
     return;
   }
   const stragglers = usages
-    .filter((usage) => usage.table === migration.table && usage.shape === migration.source_shape)
+    .filter((usage) =>
+      migration.tables.some(
+        ({ table, source_shape: shape }) => usage.table === table && usage.shape === shape,
+      ),
+    )
     .map((usage) => ({ ...usage, idleSeconds: Math.floor(usage.idle_millis / 1000) }))
     .sort(
       (left, right) =>
@@ -123,7 +128,7 @@ export function renderStragglers({ migration, app_servers: usages }) {
   const rows = stragglers
     .slice(0, STRAGGLER_ROW_COUNT_MAX)
     .map((usage) => [
-      usage.client_name,
+      createElement("span", { title: usage.client_name }, usage.client_name),
       usage.idleSeconds === 0 ? "now" : `${formatDuration(usage.idleSeconds * 1000)} ago`,
       ...[usage.read_count, usage.write_count, usage.refused_count].map(formatCount),
     ]);
@@ -162,7 +167,11 @@ function describeMigration(migration) {
   }
   const { source_shape: source, target_shape: target } = migration;
   const details = [
-    source === target ? migration.table : `${migration.table} ${source} → ${target}`,
+    ...migration.tables.map((each) =>
+      source === target
+        ? each.table.replace(WHOLE_DATABASE, "whole database")
+        : `${each.table} ${each.source_shape} → ${each.target_shape}`,
+    ),
     migration.target_site && `to ${formatSite(migration.target_site)}`,
     migration.old_shape_disabled && `${source} disabled`,
     migration.finished && "finished",

@@ -4,6 +4,12 @@ import { formatSite } from "./format.js";
 const SHARD_STATES = ["healthy", "scanning", "copying", "lagging", "degraded", "no-leader"];
 
 export function renderSite({ status, shards }, site) {
+  const nodes = status.nodes.filter(({ node }) => node.site === site);
+  if (nodes.length === 0) {
+    const heading = createElement("h2", {}, formatSite(site), createBadge("not in use", "neutral"));
+    setContent(`site-${site}`, heading, createNote("The cluster has no node at this site."));
+    return;
+  }
   // Only the sender reports a copy, but the receiver is the one that lacks rows.
   const copyingShards = new Set(
     shards.filter(({ state }) => state === "copying").map(({ shard }) => shard),
@@ -36,7 +42,7 @@ export function renderSite({ status, shards }, site) {
     createElement("h2", {}, formatSite(site), badge),
     grid,
     createLegend(legendItems.filter((item) => item.value > 0)),
-    createNote(describeNodes(status.nodes.filter(({ node }) => node.site === site))),
+    createNote(describeNodes(nodes)),
   );
 }
 

@@ -60,8 +60,8 @@ final class EmptyDatabaseDriver implements DatabaseDriver, ShardDriver {
   }
 
   @Override
-  public Optional<Table> inspectPlan(String fileName, String planText, Epoch epoch) {
-    return Optional.of(SchemaFile.parse("catalog", SCHEMA).getFirst());
+  public List<Table> inspectPlan(String fileName, String planText, Epoch epoch) {
+    return List.of(SchemaFile.parse("catalog", SCHEMA).getFirst());
   }
 
   @Override

@@ -97,7 +97,7 @@ final class ExternalDatabaseTest {
 
     ClusterConfig config =
         ClusterDirectory.open(directory.getBundleDirectory("a1.test")).getConfig();
-    assertThat(config.loadProvider()).isInstanceOf(EmptyDatabaseProvider.class);
+    assertThat(DriverProvider.loadProvider(config)).isInstanceOf(EmptyDatabaseProvider.class);
     assertThat(config.readDriverConfig(Servers.class)).isEqualTo(SERVERS);
     assertThat(config.shardCount()).isEqualTo(2);
     assertThat(config.nodes()).hasSize(expectedNodeCount);

@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -45,7 +45,8 @@ class HttpMemoryTest {
     routes.add(HttpMethod.PUT, "/fast", null, exchange -> exchange.sendJson(1));
     new HttpServer(
             routes,
-            new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null),
+            new NodeCredentials(
+                "cluster", "node", TokenDigests.computeDigest("operator"), "app", null),
             onEpoch -> onEpoch.accept(Epoch.INITIAL),
             BUDGET_BYTES)
         .listen(LOOPBACK.getHostAddress(), port, List.of(loop));

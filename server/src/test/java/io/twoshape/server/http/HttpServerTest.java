@@ -11,7 +11,7 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Peer.Role;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -67,7 +67,7 @@ class HttpServerTest {
       port = socket.getLocalPort();
     }
     NodeCredentials credentials =
-        new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null);
+        new NodeCredentials("cluster", "node", TokenDigests.computeDigest("operator"), "app", null);
     new HttpServer(routes, credentials, onEpoch -> onEpoch.accept(Epoch.INITIAL))
         .listen(LOOPBACK.getHostAddress(), port, List.of(loop));
   }

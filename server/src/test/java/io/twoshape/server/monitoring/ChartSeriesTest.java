@@ -9,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ChartSeriesTest {
+  private static final ChartSeries.RowRates ROW_RATES = new ChartSeries.RowRates(7L, null);
+
   private final ChartSeries series = new ChartSeries();
 
   @Test
@@ -19,7 +21,12 @@ class ChartSeriesTest {
     assertThat(series.getSamplesAfter(0))
         .containsExactly(
             new ChartSeries.Sample(
-                3000, null, null, null, List.of(new ChartSeries.ShapeRate("t", "v1", 200, 0, 0))));
+                3000,
+                null,
+                null,
+                null,
+                List.of(new ChartSeries.ShapeRate("t", "v1", 200, 0, 0)),
+                ROW_RATES));
     assertThat(series.getSamplesAfter(3000)).isEmpty();
   }
 
@@ -56,6 +63,7 @@ class ChartSeriesTest {
             new TrafficTotals(
                 List.of(new TrafficTotals.ShapeTraffic("t", "v1", readCount, 0, 0)),
                 LatencyCounts.EMPTY,
-                LatencyCounts.EMPTY)));
+                LatencyCounts.EMPTY),
+            ROW_RATES));
   }
 }

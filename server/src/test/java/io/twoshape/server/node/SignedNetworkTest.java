@@ -9,7 +9,7 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.rpc.transport.NettyNetwork;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +21,7 @@ class SignedNetworkTest {
       new Protocol<>(
           2, Codecs.derive(String.class), Peer.Role.NODE, Protocol.TrafficClass.INTERACTIVE);
   private static final NodeCredentials CREDENTIALS =
-      new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null);
+      new NodeCredentials("cluster", "node", TokenDigests.computeDigest("operator"), "app", null);
 
   @Test
   void ignoresANodeWithoutTheKey() {

@@ -10,7 +10,7 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.rpc.transport.NettyNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ class SlowDnsTest {
       new Protocol<>(
           1, Codecs.derive(String.class), Peer.Role.APP, Protocol.TrafficClass.INTERACTIVE);
   private static final NodeCredentials CREDENTIALS =
-      new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null);
+      new NodeCredentials("cluster", "node", TokenDigests.computeDigest("operator"), "app", null);
 
   @Test
   void slowLookupsDelayNeitherStorageWorkNorOtherLookups() {

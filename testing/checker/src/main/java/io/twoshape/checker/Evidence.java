@@ -3,7 +3,7 @@ package io.twoshape.checker;
 import io.twoshape.checker.format.PartitionRange;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Counter;
-import io.twoshape.checker.report.Findings;
+import io.twoshape.checker.report.FindingCollector;
 import io.twoshape.checker.report.Promise;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -31,7 +31,7 @@ final class Evidence {
     return counts;
   }
 
-  CheckReport createReport(PartitionRange partitions, Findings findings) {
+  CheckReport createReport(PartitionRange partitions, FindingCollector findings) {
     return new CheckReport(
         partitions,
         Stream.of(Promise.values())

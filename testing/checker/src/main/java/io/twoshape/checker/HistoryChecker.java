@@ -8,7 +8,7 @@ import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.HistoryHeader;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Counter;
-import io.twoshape.checker.report.Findings;
+import io.twoshape.checker.report.FindingCollector;
 import io.twoshape.checker.timeline.FenceChecker;
 import io.twoshape.checker.timeline.SiteChecker;
 import io.twoshape.checker.timeline.Timeline;
@@ -74,7 +74,7 @@ public final class HistoryChecker {
           "the checks cover partitions %s; expected each of %s once"
               .formatted(ranges, PartitionRange.ALL));
     }
-    Findings findings = new Findings();
+    FindingCollector findings = new FindingCollector();
     Evidence evidence = new Evidence();
     for (CheckReport report : reports) {
       findings.addReport(report);
@@ -86,7 +86,7 @@ public final class HistoryChecker {
   private static CheckReport checkHistory(History history, CheckOptions options, Executor executor)
       throws IOException {
     Timeline timeline = new Timeline(history.getModel(), history.getSteps());
-    Findings findings = new Findings();
+    FindingCollector findings = new FindingCollector();
     // Every slice holds the epochs' writes over all keys, so only the first compares the sites.
     if (history.getPartitions().first() == 0) {
       new FenceChecker(timeline, findings).checkSites(history.getEpochWrites());
@@ -110,7 +110,7 @@ public final class HistoryChecker {
       History history,
       Timeline timeline,
       SiteChecker siteChecker,
-      Findings findings,
+      FindingCollector findings,
       CheckOptions options) {
     // The largest partition holds the hottest key, which no other thread can help with.
     List<Integer> partitions =

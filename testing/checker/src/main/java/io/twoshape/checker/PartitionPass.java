@@ -7,7 +7,7 @@ import io.twoshape.checker.history.Outcome;
 import io.twoshape.checker.model.ShapeModel;
 import io.twoshape.checker.model.TableModel;
 import io.twoshape.checker.report.Counter;
-import io.twoshape.checker.report.Findings;
+import io.twoshape.checker.report.FindingCollector;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Violation;
 import io.twoshape.checker.row.RowChecker;
@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 final class PartitionPass {
   private final History history;
   private final Timeline timeline;
-  private final Findings findings;
+  private final FindingCollector findings;
   private final long pauseLimitMicros;
   private final FenceChecker fenceChecker;
   private final SiteChecker siteChecker;
@@ -41,7 +41,7 @@ final class PartitionPass {
       History history,
       Timeline timeline,
       SiteChecker siteChecker,
-      Findings findings,
+      FindingCollector findings,
       CheckOptions options) {
     this.siteChecker = siteChecker;
     this.history = history;

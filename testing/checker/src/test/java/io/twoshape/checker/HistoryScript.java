@@ -4,19 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.HistoryHeader;
+import io.twoshape.checker.history.LostBranch;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Verdict;
 import io.twoshape.checker.report.Violation;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Promotions;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a sequential history of row "k". Each call takes place after the previous one. */
@@ -25,6 +29,7 @@ final class HistoryScript {
   private final List<Event> events = new ArrayList<>();
   private EpochSummary epoch = new EpochSummary(1, Phase.BASELINE, Site.A, false);
   private long nowMicros;
+  private UnaryOperator<List<Event>> lossFilter = UnaryOperator.identity();
 
   HistoryScript(HistoryHeader header) {
     this.header = header;
@@ -99,8 +104,23 @@ final class HistoryScript {
     events.add(new Event.Step(kind, sentMicros, advanceClock(), false, before, epoch, planNumber));
   }
 
+  /** Promotes site B from phase expand, in the epoch of its only shard. */
+  void promoteSiteB(LostBranch.SurvivingShard shard) {
+    Epoch base =
+        new Epoch(shard.epoch(), Phase.EXPAND, Site.A, 0, false, true, Phase.EXPAND, List.of());
+    Epoch promoted = base.promoteSite(Promotions.NONE.addId(Promotions.NONE.computeNextId(Site.B)));
+    epoch = promoted.summarize();
+    long sentMicros = advanceClock();
+    events.add(
+        new Event.Step(
+            Event.Step.Kind.OTHER, sentMicros, advanceClock(), true, base.summarize(), epoch));
+    lossFilter =
+        new LostBranch(Site.A, base.number(), promoted, List.of(shard), _ -> 0, sentMicros)
+            ::removeFrom;
+  }
+
   CheckReport checkHistory() {
-    return HistoryChecker.checkEvents(header, events, CheckOptions.DEFAULT);
+    return HistoryChecker.checkEvents(header, lossFilter.apply(events), CheckOptions.DEFAULT);
   }
 
   void assertPassed() {

@@ -9,7 +9,7 @@ import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Counter;
-import io.twoshape.checker.report.Findings;
+import io.twoshape.checker.report.FindingCollector;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Verdict;
 import io.twoshape.checker.report.Violation.Kind;
@@ -281,7 +281,7 @@ class PlantedViolationTest {
 
   @Test
   void keepsEveryViolationAndPrintsFive() {
-    Findings findings = new Findings();
+    FindingCollector findings = new FindingCollector();
     for (int index = 0; index < 600; index++) {
       findings.addViolation(Kind.LONG_PAUSE, List.of(Promise.P5), "write " + index);
     }

@@ -184,6 +184,8 @@ public abstract class DriverContract {
         database
             .callDriver(leaderIndex, driver -> driver)
             .inspectPlan("plan.yaml", PLAN, epoch)
+            .stream()
+            .findFirst()
             .orElseGet(() -> plan.selectTable(epoch.tables()));
     return new Transition.Expand(plan.attach(table, epoch.number() + 1), true);
   }

@@ -38,6 +38,6 @@ final class ExpectedFailureInterceptor implements InvocationInterceptor {
       throw failure;
     }
     throw new AssertionError(
-        "The test passed. Remove @ExpectedFailure and the README's known issue.");
+        "The test passed. Remove @ExpectedFailure and its line in docs/known-issues.md.");
   }
 }

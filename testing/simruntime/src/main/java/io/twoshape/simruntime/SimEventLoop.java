@@ -100,7 +100,7 @@ public final class SimEventLoop implements EventLoop {
   @Override
   public Timer schedule(Duration delay, Runnable task) {
     ScheduledTask timer = new ScheduledTask(task);
-    process.scheduleAt(world.nanoTime() + Math.max(0, delay.toNanos()), timer);
+    process.scheduleAt(process.getBusyEndNanos() + Math.max(0, delay.toNanos()), timer);
     return timer;
   }
 

@@ -159,6 +159,7 @@ public final class SimNetwork {
   }
 
   private void transmit(SimProcess sender, Envelope envelope) {
+    long departureNanos = sender.chargeMessage();
     SimProcess receiver = processes.get(envelope.to());
     if (receiver == null) {
       return;
@@ -172,7 +173,7 @@ public final class SimNetwork {
     SimEndpoint.Connection connection =
         sender.getEndpoint().openConnection(envelope.to(), envelope.protocol());
     long arrivalNanos =
-        Math.max(connection.lastArrivalNanos, world.nanoTime() + drawDelayNanos(sender, receiver));
+        Math.max(connection.lastArrivalNanos, departureNanos + drawDelayNanos(sender, receiver));
     connection.lastArrivalNanos = arrivalNanos;
     if (drawChance(faults.delayRate())) {
       arrivalNanos += world.getRandom().nextLong(faults.delayMax().toNanos() + 1);
@@ -189,6 +190,7 @@ public final class SimNetwork {
     receiver.runTask(
         () -> {
           world.trace(envelope::toString);
+          receiver.chargeMessage();
           receiver.getEndpoint().receive(sender.getPeer(), envelope);
         });
   }

@@ -18,12 +18,15 @@ public final class SimProcess {
   private final SimEventLoop loop;
   private final SimEndpoint endpoint;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Queue<Runnable> queuedTasks = new ArrayDeque<>();
   private final Set<SimProcess> handshakePeers = new HashSet<>();
   private Runnable onDiskFailure = () -> {};
   private boolean alive = true;
   private boolean paused;
   private long handshakeNanos;
   private long handshakesEndNanos;
+  private long messageNanos;
+  private long busyEndNanos;
 
   SimProcess(SimWorld world, Peer peer, Site site, SplittableRandom random) {
     this.world = world;
@@ -61,6 +64,25 @@ public final class SimProcess {
   /** Sets how long the first connection with each further process pauses this one. */
   public void setHandshakeDuration(Duration duration) {
     handshakeNanos = duration.toNanos();
+  }
+
+  /**
+   * Sets the CPU time of sending or receiving one message. Later tasks wait for it, and messages
+   * leave one after another.
+   */
+  public void setMessageCost(Duration cost) {
+    messageNanos = cost.toNanos();
+  }
+
+  /** Charges one message, and returns the time at which this process has handled it. */
+  long chargeMessage() {
+    busyEndNanos = getBusyEndNanos() + messageNanos;
+    return busyEndNanos;
+  }
+
+  /** Returns the time at which the charged messages are handled: now, if they have no cost. */
+  long getBusyEndNanos() {
+    return Math.max(busyEndNanos, world.nanoTime());
   }
 
   void runHandshake(SimProcess other) {
@@ -132,6 +154,25 @@ public final class SimProcess {
   }
 
   void runTask(Runnable task) {
+    if (queuedTasks.isEmpty() && busyEndNanos <= world.nanoTime()) {
+      startTask(task);
+    } else {
+      queuedTasks.add(task);
+      if (queuedTasks.size() == 1) {
+        world.scheduleAt(busyEndNanos, this::startQueuedTask);
+      }
+    }
+  }
+
+  private void startQueuedTask() {
+    startTask(queuedTasks.element());
+    queuedTasks.remove();
+    if (!queuedTasks.isEmpty()) {
+      world.scheduleAt(getBusyEndNanos(), this::startQueuedTask);
+    }
+  }
+
+  private void startTask(Runnable task) {
     if (!alive) {
       return;
     }

@@ -8,8 +8,8 @@ import java.util.Set;
 
 /**
  * Searches a file for text, also in the compressed values of a run file. It follows
- * docs/storage-formats.md and shares no code with the engine. It decodes from every offset with
- * every symbol table in the file, so it also finds bytes that no run list names.
+ * docs/internals/storage-formats.md and shares no code with the engine. It decodes from every
+ * offset with every symbol table in the file, so it also finds bytes that no run list names.
  */
 public final class StoredText {
   private record Table(String alphabet, List<String> symbols) {}

@@ -92,6 +92,11 @@ final class Harness {
         submission.getLastResult() instanceof CommandResult.Done, submission::toString);
   }
 
+  /** As {@code cluster confirm-primary}. */
+  void confirmPrimary(Site site) {
+    new SimPromotion(this, site.getOther()).confirmSurvivor();
+  }
+
   /** Runs the first {@code planCount} plans to the end of their purge, from any state. */
   void finishMigrations(int planCount) {
     for (int index = Shipments.countContractedPlans(epochs.getLatest());

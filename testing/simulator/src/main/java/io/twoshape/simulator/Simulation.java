@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * back.
  */
 public final class Simulation {
+  /** A seed that is a multiple of this loses a site after its faults. */
+  static final int SITE_LOSS_SEED_INTERVAL = 5;
+
   private final Harness harness;
   private final RandomGenerator random;
   private final RandomLoad load;
@@ -42,15 +45,18 @@ public final class Simulation {
   /** Whether the seed has one permanent fault, under which every promise must hold. */
   private final boolean singleFault;
 
+  private final boolean losesSite;
+
   private int contractedPlanCount;
   private boolean migratingAfterFaults;
   private boolean faultsEnded;
   private boolean maySkipGates = true;
   private boolean cutoverGateSkipped;
 
-  private Simulation(SimWorld world) {
+  private Simulation(SimWorld world, long seed) {
     random = world.getRandom().split();
     singleFault = random.nextInt(10) == 0;
+    losesSite = !singleFault && seed % SITE_LOSS_SEED_INTERVAL == 0;
     ClusterSettings settings = ClusterSettings.draw(random);
     harness =
         new Harness(
@@ -106,7 +112,7 @@ public final class Simulation {
   private static Simulation createSimulation(long seed, @Nullable Consumer<String> tracer) {
     SimWorld world = new SimWorld(seed);
     world.setTracer(tracer);
-    return new Simulation(world);
+    return new Simulation(world, seed);
   }
 
   private SimulationResult runOnce(long seed, boolean otherEnding) {
@@ -141,6 +147,9 @@ public final class Simulation {
     runWithFaults();
     if (!singleFault && random.nextInt(10) == 0) {
       new StandbyLoss(harness, random).replaceMachines();
+    } else if (losesSite) {
+      new SiteLoss(harness, random).loseAndPromote(harness.plans.subList(0, planCount));
+      settleCommands();
     }
     migratingAfterFaults = Transitions.isMigrating(harness.epochs.getLatest());
     if (migratingAfterFaults && (random.nextInt(4) == 0) != otherEnding) {
@@ -207,20 +216,24 @@ public final class Simulation {
     faultsEnded = true;
     operator.stop();
     replacer.stop();
+    settleCommands();
+    harness.pollUntilEmpty(Invariant.PROGRESS, replacer::findRunningCommand);
+  }
+
+  private void settleCommands() {
     // Cancel is refused if no goal is left. Resume then commits after every abandoned command.
     Submission cancellation = harness.submitCommand(new Command.Cancel());
     harness.waitUntil(cancellation::isFinished, cancellation::toString);
     harness.runCommand(new Command.Resume());
     harness.runCommand(new Command.Throttle(0));
     harness.pollUntilEmpty(
-        Invariant.SETTLED_VOTERS, () -> VoterInvariants.findMisplacedVoters(cluster));
-    harness.pollUntilEmpty(Invariant.PROGRESS, replacer::findRunningCommand);
+        Invariant.SETTLED_VOTERS, () -> VoterInvariants.findMisplacedVoters(harness.cluster));
   }
 
   private void onEpochCommitted(Epoch epoch) {
     contractedPlanCount = Shipments.countContractedPlans(epoch);
-    Epoch previous = harness.epochs.getEpoch(epoch.number() - 1);
-    if (previous.sealed()) {
+    Epoch previous = harness.epochs.getPrevious(epoch);
+    if (previous.sealed() && previous.promotions().equals(epoch.promotions())) {
       harness.coverage.count(
           epoch.primarySite() == previous.primarySite()
               ? "switch: aborted"

@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.protocol.Result;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
@@ -76,32 +77,50 @@ class AvailabilityLimitsScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedFailure("a write is acknowledged within 2 s")
-  void linkCutAtTheDecisionLeavesAWritableSite() {
+  void linkCutAtTheDecisionOnlyDelaysAWrite() {
+    decideAt = DecisionSite.SOURCE;
     submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> getEpoch().primarySite() == Site.B);
     network.setSiteLinkCut(true);
 
-    assertWriteIsAcknowledged();
+    assertWriteWaitsForTheRepair();
   }
 
   @Test
-  @ExpectedFailure("a write is acknowledged within 2 s")
-  void sealEndsWithoutAControlMajority() {
+  void lossOfTheControlMajorityDuringASealOnlyDelaysAWrite() {
+    decideAt = DecisionSite.SOURCE;
     sealSource();
     cluster.getNodes(NodeInfo.Role.CONTROL, Site.A).subList(0, 2).forEach(SimNode::losePower);
 
-    assertWriteIsAcknowledged();
+    assertWriteWaitsForTheRepair();
   }
 
   @Test
-  @ExpectedFailure("a write is acknowledged within 2 s")
-  void stallOfTheTargetAtTheDecisionKeepsTheBound() {
+  void linkCutDuringADelegatedDrainOnlyDelaysAWrite() {
+    decideAt = DecisionSite.TARGET;
+    sealSource();
+    runMillis(2);
+    network.setSiteLinkCut(true);
+
+    assertWriteWaitsForTheRepair();
+  }
+
+  @Test
+  void lossOfTheDecidersMajorityDuringASealOnlyDelaysAWrite() {
+    decideAt = DecisionSite.TARGET;
+    sealSource();
+    listControlNodes(Site.B).subList(0, 2).forEach(SimNode::losePower);
+
+    assertWriteWaitsForTheRepair();
+  }
+
+  @Test
+  void stallOfTheTargetAtTheDecisionOnlyDelaysAWrite() {
     submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> getEpoch().primarySite() == Site.B);
     getStoreNodes(Site.B).forEach(node -> node.getProcess().pause());
 
-    assertWriteIsAcknowledged();
+    assertWriteWaitsForTheRepair();
   }
 
   private void sealSource() {
@@ -110,12 +129,25 @@ class AvailabilityLimitsScheduleTest extends ScriptedCluster {
   }
 
   private void assertWriteIsAcknowledged() {
+    assertThat(writeForTwoSeconds().getNow(null))
+        .as("a write is acknowledged within 2 s")
+        .isInstanceOf(Result.Written.class);
+  }
+
+  private void assertWriteWaitsForTheRepair() {
+    CompletableFuture<Result> write = writeForTwoSeconds();
+    assertThat(write).isNotDone();
+
+    repairFaults();
+
+    awaitResult(write, Result.Written.class);
+  }
+
+  private CompletableFuture<Result> writeForTwoSeconds() {
     CompletableFuture<Result> write =
         startWrite(
             harness.startClient(getEpoch().primarySite()), createPut(findKey(0), "status", "new"));
     runMillis(2000);
-    assertThat(write.getNow(null))
-        .as("a write is acknowledged within 2 s")
-        .isInstanceOf(Result.Written.class);
+    return write;
   }
 }

@@ -2,7 +2,6 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
@@ -11,6 +10,7 @@ import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.Submission;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -31,25 +31,47 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void sealedSourceReopensAfterTheLossOfATargetThatDecides(boolean controlNodesMissSeal) {
+    decideAt = DecisionSite.SOURCE;
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> getEpoch().sealed());
+    runMillis(20);
+    // Without a control quorum at site B, the voters stay at the target of the rollback.
+    listControlNodes(Site.B).subList(controlNodesMissSeal ? 0 : 1, 3).forEach(SimNode::losePower);
+    Runnable forgetLostEntries =
+        controlNodesMissSeal ? harness.raft.saveHistories(List.of(Group.CONTROL)) : () -> {};
+    harness.awaitSuccess(cutover);
+    harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true));
+    waitUntil(
+        () ->
+            getShardEpoch(Site.B, 0).sealed() && getShardEpoch(Site.B, 0).primarySite() == Site.B);
+    network.setSiteLinkCut(true);
+    loseSite(Site.A);
+    network.heal();
+    forgetLostEntries.run();
+    restartControlNodes(Site.B);
+
+    assertThat(readLogEnd(findLongestLog(Site.B)).epoch().equals(getEpoch()))
+        .isNotEqualTo(controlNodesMissSeal);
+    assertThat(forceRecovery(findLongestLog(Site.B))).isEmpty();
+
+    writeRow(createPut(findKey(0), "status", "new"));
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
+    harness.runCommand(new Command.Detach(true));
+    cluster.getNodes(Site.A).forEach(SimNode::reprovision);
+  }
+
+  @Test
+  void recoveredLogAdoptsTheHandoverOfItsDecider() {
     decideAt = DecisionSite.TARGET;
     submitAdvance(Phase.SITE_CUTOVER);
-    Runnable forgetLostEntries = () -> {};
-    if (controlNodesMissSeal) {
-      SimNode voter = listControlNodes(Site.B).getFirst();
-      waitUntil(() -> listVoterIds(voter).equals(listControlIds(Site.B)));
-      network.partition(listControlIds(Site.A), listControlIds(Site.B));
-      forgetLostEntries = harness.raft.saveHistories(List.of(Group.CONTROL));
-    }
-    waitUntil(() -> getShardEpoch(Site.A, 0).sealed());
-    loseSite(Site.B);
-    forgetLostEntries.run();
-    assertThat(readLogEnd(findLongestLog(Site.A)).epoch().sealed())
-        .isNotEqualTo(controlNodesMissSeal);
+    waitUntil(() -> getEpoch().primarySite() == Site.B);
+    loseSite(Site.A);
 
-    assertThat(forceRecovery(findLongestLog(Site.A))).isEmpty();
+    assertThat(readLogEnd(findLongestLog(Site.B)).epoch().sealed()).isTrue();
+    assertThat(forceRecovery(findLongestLog(Site.B))).isEmpty();
 
-    assertMigrationContinuesAt(Site.A);
-    cluster.getNodes(Site.B).forEach(SimNode::reprovision);
+    assertMigrationContinuesAt(Site.B);
+    cluster.getNodes(Site.A).forEach(SimNode::reprovision);
   }
 
   @ParameterizedTest
@@ -177,6 +199,7 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
 
   @Test
   void recoveredLogAdoptsAContract() {
+    decideAt = DecisionSite.SOURCE;
     Runnable forgetLostEntries = harness.raft.saveHistories(List.of(Group.CONTROL));
     submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> getEpoch().sealed());
@@ -265,13 +288,5 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
 
   private static List<Integer> listVoterIds(SimNode node) {
     return node.findStatus(Group.CONTROL).membership().voters();
-  }
-
-  private List<SimNode> listControlNodes(Site site) {
-    return cluster.getNodes(NodeInfo.Role.CONTROL, site);
-  }
-
-  private List<Integer> listControlIds(Site site) {
-    return listControlNodes(site).stream().map(SimNode::getId).toList();
   }
 }

@@ -29,13 +29,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test runs with the default decision site, which is the source, and with the target. */
+/** Each test runs with both decision sites. */
 @ParameterizedClass
-@NullSource
-@EnumSource(value = DecisionSite.class, names = "TARGET")
+@EnumSource(DecisionSite.class)
 class CutoverScheduleTest extends ScriptedCluster {
   private static final String KEY = findKey(0);
 
@@ -104,7 +102,8 @@ class CutoverScheduleTest extends ScriptedCluster {
     runMillis(300);
     Submission cutover = runCutoverTo(step);
     List<SimNode> leaders =
-        List.of(waitForLeader(Group.CONTROL), waitForLeader(Site.A, 0), waitForLeader(Site.B, 0));
+        List.of(
+            waitForLeader(getDecidingGroup()), waitForLeader(Site.A, 0), waitForLeader(Site.B, 0));
     leaders.forEach(node -> node.getProcess().pause());
     harness.awaitSuccess(cutover);
     assertWritesCompleteWithin(2000);
@@ -121,7 +120,7 @@ class CutoverScheduleTest extends ScriptedCluster {
     startLoad();
     runMillis(300);
     Submission cutover = runCutoverTo(Step.SEAL_COMMITTED);
-    SimNode leader = waitForLeader(group);
+    SimNode leader = waitForLeader(group.equals(Group.CONTROL) ? getDecidingGroup() : group);
 
     switch (fault) {
       case KILL -> leader.getProcess().crash();
@@ -281,8 +280,13 @@ class CutoverScheduleTest extends ScriptedCluster {
   private Submission runCutoverTo(Step step) {
     Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> getEpoch().sealed());
-    assertThat(waitForLeader(Group.CONTROL).getInfo().site())
-        .isEqualTo(decideAt != DecisionSite.TARGET ? Site.A : Site.B);
+    assertThat(waitForLeader(Group.CONTROL).getInfo().site()).isEqualTo(Site.A);
+    if (decideAt == DecisionSite.TARGET) {
+      waitUntil(
+          () ->
+              listControlNodes(Site.B).stream()
+                  .anyMatch(node -> node.findControl().getDeciderEpoch().sealed()));
+    }
     boolean aborting = step == Step.ABORT_COMMITTED || step == Step.ONE_SOURCE_REOPENED;
     int stalledTargetId = waitForLeader(Site.B, 1).getId();
     MessageFilter stream =
@@ -306,6 +310,10 @@ class CutoverScheduleTest extends ScriptedCluster {
         .as("aborted")
         .isEqualTo(aborting);
     return cutover;
+  }
+
+  private Group getDecidingGroup() {
+    return decideAt == DecisionSite.TARGET ? Group.createDecider(Site.B) : Group.CONTROL;
   }
 
   private boolean hasAllShardsAt(Site site, long epochNumber) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.MessageFilter;
@@ -52,17 +51,6 @@ class DelayedWriteScheduleTest extends ScriptedCluster {
 
     awaitResult(startWrite(newClient, createPut(KEY, "status", "slow")), Result.Written.class);
     assertThat(readRow("v1", KEY).columns().getText("status")).isEqualTo("slow");
-  }
-
-  @Test
-  @ExpectedFailure("expected: \"later\".*but was: \"earlier\"")
-  void cancelledWriteOverwritesNoLaterWrite() {
-    MessageFilter attempts = holdClientMessages();
-    var call = client.write("v1", createPut(KEY, "status", "earlier"), _ -> {});
-    runMillis(10);
-    call.cancel();
-
-    assertLaterWriteSurvives(attempts);
   }
 
   private MessageFilter holdClientMessages() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,11 +57,7 @@ class GuardRemovalTest {
         "expectedEpoch == state.getEpoch().number()",
         "true",
         "UNIQUE_EPOCH.*"),
-    SETTLED_VOTERS_GATE(
-        "orchestrator.membership.ControlVoters",
-        "return !status.changingMembership()",
-        "return true || !status.changingMembership()",
-        "SETTLED_VOTERS.*"),
+
     DEDUPLICATION(
         "store.serving.RequestGate",
         "writes.replyIfDuplicate(call, write)",
@@ -113,6 +110,15 @@ class GuardRemovalTest {
         "previous.syncPoint().isReachedBy(writeAheadLog.getSyncPoint())",
         "(matchedGroupIds.addAll(previous.groups().stream().map(GroupState::groupId).toList()) | true)",
         "(IDENTICAL_LOGS|SINGLE_LEADER).*"),
+    PROMOTED_VERSION_RANGE(
+        "store.state.ShardState", "promote.computePosition() - 1", "0", "UNIQUE_VERSION.*"),
+    NAMED_LOSSES(
+        "orchestrator.promotion.PromotionPlanner",
+        "owned && !allSealed",
+        "true",
+        "VALID_HISTORY.*"),
+    RESTART_CONFIRMATION(
+        "store.control.PromotionWatch", "!announced.replicating()", "true", "VALID_HISTORY.*"),
     RESTART_RECOVERY(
         "raft.consensus.Recovery",
         "this.trustDisk = trustDisk;",
@@ -129,6 +135,13 @@ class GuardRemovalTest {
       this.original = original;
       this.replacement = replacement;
       this.expectedFailure = expectedFailure;
+    }
+
+    /** Only some seeds lose a site. */
+    long selectSeed(long index) {
+      return EnumSet.of(PROMOTED_VERSION_RANGE, NAMED_LOSSES, RESTART_CONFIRMATION).contains(this)
+          ? index * Simulation.SITE_LOSS_SEED_INTERVAL
+          : index;
     }
 
     boolean isExpected(Throwable failure) {
@@ -151,6 +164,7 @@ class GuardRemovalTest {
         OptionalLong failingSeed =
             LongStream.range(firstSeed, firstSeed + Math.min(firstSeed, batchSize))
                 .parallel()
+                .map(guard::selectSeed)
                 .filter(seed -> guard.isExpected(patched.runSeed(seed)))
                 .min();
         if (failingSeed.isPresent()) {

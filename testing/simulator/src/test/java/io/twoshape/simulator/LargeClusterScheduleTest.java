@@ -7,6 +7,7 @@ import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.protocol.ShardMap;
@@ -17,12 +18,14 @@ import io.twoshape.simulator.cluster.ClusterSettings;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.invariant.Invariant;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.shard.StoreSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +43,11 @@ class LargeClusterScheduleTest {
   private static final int SHARD_WRITES_PER_SECOND = 20;
   private static final Duration WRITE_INTERVAL =
       Duration.ofSeconds(CLIENT_COUNT).dividedBy((long) SHARD_WRITES_PER_SECOND * SHARD_COUNT);
+
+  /** With it, sealing 198 shards takes about as long as on 1,000 machines. */
+  private static final Duration CONTROL_MESSAGE_COST = Duration.ofNanos(150_000);
+
+  private static final Duration RETURN_PERIOD = Duration.ofSeconds(6);
 
   private final SimWorld world = new SimWorld(Long.getLong("twoshape.seed", 1));
   private final Harness harness =
@@ -187,6 +195,65 @@ class LargeClusterScheduleTest {
     assertWritesCompleteWithin(2000);
   }
 
+  @Test
+  void deciderKeepsUpWithItsMessages() {
+    reachReadFlip();
+
+    runCutoverWithCostlyMessages(() -> {});
+
+    assertWritesCompleteWithin(300);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void rackLosesPowerAtTheSeal(Site site) {
+    reachReadFlip();
+
+    runCutoverWithCostlyMessages(() -> listRack(site).forEach(SimNode::losePower));
+
+    assertWritesCompleteWithin(450);
+  }
+
+  /** Each node's JIT warm-up ends at another time, and each transfer would close the gates. */
+  @Test
+  void leadershipsReturnAfterAWaitingCutover() {
+    reachReadFlip();
+    List<SimNode> rack = listRack(Site.A);
+    rack.forEach(SimNode::losePower);
+    world.runFor(Duration.ofSeconds(2));
+    rack.forEach(cluster::restartNode);
+    for (int index = 0; index < rack.size(); index++) {
+      SimNode node = rack.get(index);
+      EventLoop loop = node.getProcess().getLoop();
+      loop.execute(() -> node.findStore().setLeadershipDeferred(true));
+      loop.schedule(
+          RETURN_PERIOD.multipliedBy(index).dividedBy(rack.size()),
+          () -> node.findStore().setLeadershipDeferred(false));
+    }
+    world.runFor(Duration.ofSeconds(5));
+    List<SimNode> leaders = listLeaders(Site.A);
+
+    runCutover(() -> assertThat(listLeaders(Site.A)).isEqualTo(leaders));
+
+    harness.pollUntilEmpty(
+        Invariant.PROGRESS,
+        () ->
+            rack.stream()
+                .filter(node -> !listLeaders(Site.A).contains(node))
+                .findFirst()
+                .map(node -> node + " leads no shard"));
+  }
+
+  private List<SimNode> listLeaders(Site site) {
+    return IntStream.range(0, SHARD_COUNT).mapToObj(shard -> findLeader(site, shard)).toList();
+  }
+
+  /** Returns one replica's node of each shard. */
+  private List<SimNode> listRack(Site site) {
+    List<SimNode> nodes = cluster.getNodes(NodeInfo.Role.STORE, site);
+    return IntStream.range(0, nodes.size() / 3).mapToObj(index -> nodes.get(3 * index)).toList();
+  }
+
   private void reachReadFlip() {
     startLoad();
     migrateToReadFlip();
@@ -230,6 +297,22 @@ class LargeClusterScheduleTest {
     harness.waitUntil(() -> harness.epochs.getLatest().sealed(), cutover::toString);
     onSeal.run();
     harness.awaitSuccess(cutover);
+  }
+
+  /** The cost ends with the decision, because it would overload a control leader. */
+  private void runCutoverWithCostlyMessages(Runnable onSeal) {
+    List<SimProcess> deciders =
+        cluster.getNodes(NodeInfo.Role.CONTROL, Site.B).stream().map(SimNode::getProcess).toList();
+    deciders.forEach(process -> process.setMessageCost(CONTROL_MESSAGE_COST));
+    runCutover(
+        () -> {
+          onSeal.run();
+          harness.waitUntil(
+              () -> !harness.epochs.getLatest().sealed(), () -> "the seal is not decided");
+          assertThat(harness.epochs.getLatest().primarySite()).isEqualTo(Site.B);
+          world.runFor(Duration.ofMillis(300));
+          deciders.forEach(process -> process.setMessageCost(Duration.ZERO));
+        });
   }
 
   private void runCutoverAndRollback(Runnable onFirstSeal) {

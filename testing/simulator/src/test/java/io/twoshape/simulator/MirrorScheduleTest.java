@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Clients mirror their requests to a cutover's target, and its gate judges what they see. */
 class MirrorScheduleTest extends ScriptedCluster {
@@ -331,6 +333,52 @@ class MirrorScheduleTest extends ScriptedCluster {
     copies.remove();
     runMillis(2500);
     assertThat(waitForLeader(Site.A, 0)).isEqualTo(preferred);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void restartedNodeLeadsAgainOnlyAfterItsJitWarmUp(Site site) {
+    startLoad();
+    SimNode preferred = waitForLeader(site, 0);
+    preferred.losePower();
+    runMillis(1500);
+
+    cluster.restartNode(preferred);
+    waitUntil(() -> preferred.findStore() != null);
+    preferred
+        .getProcess()
+        .getLoop()
+        .execute(() -> preferred.findStore().setLeadershipDeferred(true));
+    runMillis(20_000);
+
+    assertThat(waitForLeader(site, 0)).isNotEqualTo(preferred);
+    preferred.findStore().setLeadershipDeferred(false);
+    runMillis(4000);
+    assertThat(waitForLeader(site, 0)).isEqualTo(preferred);
+  }
+
+  @Test
+  void electionAtTheTargetWarmsOnlyItsShardAndDoesNotDelayTheRollback() {
+    String otherKey = findKey(1);
+    client
+        .getProcess()
+        .getLoop()
+        .scheduleRepeating(
+            Duration.ofMillis(40),
+            () -> {
+              if (reading) {
+                client.read("v1", otherKey, _ -> {});
+              }
+            });
+    cutOverUnderLoad();
+    runMillis(2500);
+    waitForLeader(Site.A, 1).losePower();
+    runMillis(1500);
+    long startNanos = client.getProcess().getLoop().nanoTime();
+
+    assertThat(measureMirroredShareOfRollback()).isBetween(0.07, 0.2);
+    assertThat(Duration.ofNanos(client.getProcess().getLoop().nanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(3));
   }
 
   private void cutOverUnderLoad() {

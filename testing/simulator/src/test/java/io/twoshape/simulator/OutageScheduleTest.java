@@ -41,6 +41,7 @@ class OutageScheduleTest extends ScriptedCluster {
     runMillis(5000);
     getStoreNodes(Site.A).forEach(SimNode::losePower);
     getStoreNodes(Site.A).forEach(cluster::restartNode);
+    harness.confirmPrimary(Site.A);
     writeBacklog();
 
     healAndExpectNoCopy();

@@ -7,12 +7,32 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
+import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RestartLoopScheduleTest extends ScriptedCluster {
+  @Test
+  void restartedLeaderReturnsAfterOneVerification() {
+    advanceTo(Phase.READ_FLIP);
+    SimNode leader = waitForLeader(Site.A, 0);
+    leader.losePower();
+    runMillis(1000);
+    int markCount = listChanges(0, ShardChange.BeginVerification.class).size();
+    Runnable release = holdPool(Site.B, EventLoop.Pool.BACKGROUND);
+
+    cluster.restartNode(leader);
+    runMillis(8000);
+    release.run();
+    waitUntil(() -> leader.equals(waitForLeader(Site.A, 0)));
+    runMillis(2000);
+
+    assertThat(listChanges(0, ShardChange.BeginVerification.class)).hasSize(markCount + 1);
+  }
+
   /** The first node of a site is a preferred leader, and the last is not. */
   @ParameterizedTest
   @CsvSource({"A, 2, 0, 15", "A, 0, 600, 30", "B, 0, 600, 30"})

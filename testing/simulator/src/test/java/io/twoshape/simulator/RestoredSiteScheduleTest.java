@@ -98,6 +98,7 @@ class RestoredSiteScheduleTest extends ScriptedCluster {
 
     restoreHistories.forEach(Runnable::run);
     cluster.restoreDisks(backup);
+    harness.confirmPrimary(Site.B);
     for (int index = 1; index <= writeCount; index++) {
       writeRow(createPut(KEY, "status", "value-" + index));
     }

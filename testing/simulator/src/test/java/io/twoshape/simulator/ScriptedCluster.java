@@ -71,13 +71,17 @@ abstract class ScriptedCluster {
 
   @AfterEach
   void finishMigrationAndCheck() {
-    network.heal();
-    cluster.getNodes().forEach(cluster::restartNode);
-    cluster.getNodes().forEach(node -> node.getProcess().resume());
+    repairFaults();
     harness.runCommand(new Command.Throttle(0));
     harness.finishMigrations(1);
     load.stop();
     harness.checkFinalState();
+  }
+
+  void repairFaults() {
+    network.heal();
+    cluster.getNodes().forEach(cluster::restartNode);
+    cluster.getNodes().forEach(node -> node.getProcess().resume());
   }
 
   static ClusterSettings createSettings(int shardCount) {
@@ -161,6 +165,14 @@ abstract class ScriptedCluster {
   SimNode waitForLeader(Group group) {
     waitUntil(() -> cluster.findLeader(group) != null);
     return cluster.findLeader(group);
+  }
+
+  List<SimNode> listControlNodes(Site site) {
+    return cluster.getNodes(NodeInfo.Role.CONTROL, site);
+  }
+
+  List<Integer> listControlIds(Site site) {
+    return listControlNodes(site).stream().map(SimNode::getId).toList();
   }
 
   List<SimNode> getStoreNodes(Site site) {

@@ -39,15 +39,17 @@ class SimulationTest {
             "fault: site power loss",
             "phase: contract to expand",
             "phase: expand to baseline",
+            "promotion: lost acknowledged writes",
+            "promotion: lost site stopped",
             "raft: control snapshot installed",
             "raft: store snapshot installed",
             "store: repeated site copy",
             "store: rewrite lost a race to a write",
             "store: sessions evicted",
             "switch: aborted",
+            "switch: delegated",
             "switch: to site a",
             "switch: voters at the source",
-            "switch: voters at the target",
             "write: OUTCOME_UNKNOWN");
   }
 

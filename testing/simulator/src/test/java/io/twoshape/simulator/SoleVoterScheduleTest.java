@@ -99,6 +99,7 @@ class SoleVoterScheduleTest {
     cluster.getNodes().forEach(SimNode::losePower);
 
     cluster.getNodes(Site.A).forEach(cluster::restartNode);
+    harness.confirmPrimary(Site.A);
 
     assertStatus("new");
     finishMigration();

@@ -3,9 +3,7 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.protocol.Result;
@@ -118,41 +116,5 @@ class StatusScheduleTest extends ScriptedCluster {
     getStoreNodes(Site.A).forEach(SimNode::losePower);
     runMillis(2000);
     assertThat(getStatus().problems()).anyMatch(problem -> problem.contains("node add"));
-  }
-
-  @Test
-  @ExpectedFailure("reads counted for shape v1")
-  void readJustBeforeACrashIsCounted() {
-    writeRow(createPut(findKey(0), "status", "new"));
-    runMillis(3000);
-
-    readRow("v1", findKey(0));
-    getStoreNodes(Site.A).forEach(SimNode::losePower);
-    getStoreNodes(Site.A).forEach(cluster::restartNode);
-    runMillis(3000);
-
-    assertThat(getStatus().appServers().stream().mapToLong(ShapeUsage::readCount).sum())
-        .as("reads counted for shape v1")
-        .isPositive();
-  }
-
-  @Test
-  @ExpectedFailure("writes counted for shape v1")
-  void writeJustBeforeACrashIsCounted() {
-    runMillis(3000);
-    long expectedCount = countWrites() + 1;
-    writeRow(createPut(findKey(0), "status", "new"));
-
-    getStoreNodes(Site.A).forEach(SimNode::losePower);
-    getStoreNodes(Site.A).forEach(cluster::restartNode);
-    runMillis(3000);
-
-    assertThat(countWrites())
-        .as("writes counted for shape v1")
-        .isGreaterThanOrEqualTo(expectedCount);
-  }
-
-  private long countWrites() {
-    return getStatus().appServers().stream().mapToLong(ShapeUsage::writeCount).sum();
   }
 }

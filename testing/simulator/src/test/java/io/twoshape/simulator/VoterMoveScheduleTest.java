@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.orchestrator.api.CutoverTimeline;
-import io.twoshape.orchestrator.api.CutoverTimeline.Event;
+import io.twoshape.orchestrator.api.CutoverTrace;
+import io.twoshape.orchestrator.api.CutoverTrace.Event;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.protocol.Result;
@@ -52,37 +52,9 @@ class VoterMoveScheduleTest extends ScriptedCluster {
 
   @BeforeEach
   void reachReadFlip() {
-    decideAt = DecisionSite.TARGET;
     advanceTo(Phase.READ_FLIP);
     writeRow(createPut(KEY, "status", "old"));
     runMillis(500);
-  }
-
-  static Stream<Arguments> listOutages() {
-    return Stream.of(Step.values())
-        .flatMap(
-            step ->
-                Stream.of(Outage.LINK_CUT, Outage.TARGET_POWER_LOSS)
-                    .map(outage -> Arguments.of(step, outage)));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listOutages")
-  void sourceServesThroughAnOutageUnlessItIsSealed(Step step, Outage outage) {
-    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
-    waitUntil(() -> hasReached(step));
-    startOutage(outage);
-    runMillis(3000);
-
-    if (step.compareTo(Step.SOURCE_SEALED) < 0) {
-      assertWritable(Site.A);
-    } else if (step == Step.HANDOVER_COMMITTED && outage == Outage.LINK_CUT) {
-      assertWritable(Site.B);
-    } else {
-      assertThat(getShardEpoch(Site.A, 0).sealed()).isTrue();
-    }
-
-    assertCutoverFinishesAfterRepair(cutover);
   }
 
   @ParameterizedTest
@@ -92,8 +64,8 @@ class VoterMoveScheduleTest extends ScriptedCluster {
     "SOURCE_SEALED, LINK_CUT",
     "SOURCE_SEALED, TARGET_POWER_LOSS"
   })
-  void sealedSourceReopensDuringAnOutageByDefault(Step step, Outage outage) {
-    Submission cutover = runDefaultCutoverTo(step);
+  void sealedSourceThatDecidesReopensDuringAnOutage(Step step, Outage outage) {
+    Submission cutover = runCutoverAtSourceTo(step);
     startOutage(outage);
     runMillis(1000);
 
@@ -109,8 +81,8 @@ class VoterMoveScheduleTest extends ScriptedCluster {
 
   @ParameterizedTest
   @MethodSource("listOutagesDuringTheMove")
-  void defaultMoveFollowsTheHandoverAndSurvivesAnOutage(Step step, Outage outage) {
-    Submission cutover = runDefaultCutoverTo(step);
+  void moveFollowsTheHandoverAndSurvivesAnOutage(Step step, Outage outage) {
+    Submission cutover = runCutoverAtSourceTo(step);
     assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
     startOutage(outage);
     runMillis(3000);
@@ -122,8 +94,8 @@ class VoterMoveScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  void defaultCutoverSucceedsOnlyAfterTheMoveUnderANewLeader() {
-    Submission cutover = runDefaultCutoverTo(Step.HANDOVER_COMMITTED);
+  void cutoverSucceedsOnlyAfterTheMoveUnderANewLeader() {
+    Submission cutover = runCutoverAtSourceTo(Step.HANDOVER_COMMITTED);
     waitForLeader(Group.CONTROL).losePower();
     harness.awaitSuccess(cutover);
 
@@ -147,9 +119,9 @@ class VoterMoveScheduleTest extends ScriptedCluster {
 
   @ParameterizedTest
   @MethodSource("listCommandsDuringTheMove")
-  void defaultMoveEndsAtThePrimaryAfterACommandWhoseLeaderLosesPower(
+  void moveEndsAtThePrimaryAfterACommandWhoseLeaderLosesPower(
       Step step, Command command, Site expectedPrimary) {
-    runDefaultCutoverTo(step);
+    runCutoverAtSourceTo(step);
     harness.runCommand(command);
     waitForLeader(Group.CONTROL).losePower();
     runMillis(3000);
@@ -160,38 +132,27 @@ class VoterMoveScheduleTest extends ScriptedCluster {
   }
 
   @ParameterizedTest
-  @EnumSource(to = "VOTERS_AT_TARGET")
-  void votersReturnAfterACancellationWhoseLeaderLosesPower(Step step) {
-    submitAdvance(Phase.SITE_CUTOVER);
-    waitUntil(() -> hasReached(step));
-    harness.runCommand(new Command.Cancel());
-    waitForLeader(Group.CONTROL).losePower();
-    runMillis(3000);
-
-    assertThat(VoterInvariants.findMisplacedVoters(cluster)).isEmpty();
-    assertWritable(Site.A);
-  }
-
-  @ParameterizedTest
   @EnumSource
   void timelineShowsWhichHopsCrossTheLink(DecisionSite site) {
     decideAt = site;
     advanceTo(Phase.SITE_CUTOVER);
 
-    CutoverTimeline timeline = listTimelines().getFirst();
+    CutoverTrace timeline = listTimelines().getFirst();
     double roundTripMillis = (double) SETTINGS.siteRoundTrip().toMillis();
     assertThat(timeline.decidedAt()).isEqualTo(site);
-    assertThat(timeline.voterMoveMillis() > 0).isEqualTo(site == DecisionSite.TARGET);
+
     assertThat(timeline.linkRoundTripMillis())
         .isBetween(0.9 * roundTripMillis, 1.5 * roundTripMillis);
-    assertThat(timeline.hops()).extracting(CutoverTimeline.Hop::elapsedMillis).isSorted();
+    assertThat(timeline.hops()).extracting(CutoverTrace.Hop::elapsedMillis).isSorted();
     assertThat(timeline.hops())
-        .extracting(CutoverTimeline.Hop::event)
+        .extracting(CutoverTrace.Hop::event)
         .containsExactlyInAnyOrderElementsOf(
             EnumSet.complementOf(EnumSet.of(Event.SEAL_INHERITED)));
     assertThat(
             timeline
-                .computeMillisBetween(Event.SEAL_COMMITTED, Event.LAST_SHARD_DRAINED)
+                .computeMillisBetween(
+                    site == DecisionSite.SOURCE ? Event.SEAL_COMMITTED : Event.FIRST_SHARD_SEALED,
+                    Event.LAST_SHARD_DRAINED)
                 .orElseThrow())
         .isBetween(0.9 * roundTripMillis, 2 * roundTripMillis);
     assertThat(
@@ -229,9 +190,13 @@ class VoterMoveScheduleTest extends ScriptedCluster {
     waitForLeader(Group.CONTROL).losePower();
     harness.awaitSuccess(cutover);
 
+    // A decider hands over without the control leader, so no second attempt follows.
     assertThat(listTimelines())
         .extracting(timeline -> timeline.hops().getFirst().event())
-        .containsExactly(Event.SEAL_INHERITED, Event.PREFLIGHT_STARTED);
+        .isEqualTo(
+            site == DecisionSite.TARGET
+                ? List.of(Event.SEAL_INHERITED)
+                : List.of(Event.SEAL_INHERITED, Event.PREFLIGHT_STARTED));
   }
 
   private static boolean hasOpenSiteAfterLinkCut(DecisionSite decisionSite, int delayMillis) {
@@ -239,6 +204,12 @@ class VoterMoveScheduleTest extends ScriptedCluster {
     fixture.decideAt = decisionSite;
     fixture.submitAdvance(Phase.SITE_CUTOVER);
     fixture.waitUntil(() -> fixture.getEpoch().sealed());
+    if (decisionSite == DecisionSite.TARGET) {
+      fixture.waitUntil(
+          () ->
+              fixture.listControlNodes(Site.B).stream()
+                  .anyMatch(node -> node.findControl().getDeciderEpoch().sealed()));
+    }
     fixture.runMillis(delayMillis);
     fixture.network.setSiteLinkCut(true);
     fixture.runMillis(1000);
@@ -250,8 +221,8 @@ class VoterMoveScheduleTest extends ScriptedCluster {
                     .allMatch(epoch -> epoch.primarySite() == site && !epoch.sealed()));
   }
 
-  private Submission runDefaultCutoverTo(Step step) {
-    decideAt = null;
+  private Submission runCutoverAtSourceTo(Step step) {
+    decideAt = DecisionSite.SOURCE;
     Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> hasReached(step));
     return cutover;
@@ -273,7 +244,7 @@ class VoterMoveScheduleTest extends ScriptedCluster {
     waitUntil(() -> VoterInvariants.findMisplacedVoters(cluster).isEmpty());
   }
 
-  private List<CutoverTimeline> listTimelines() {
+  private List<CutoverTrace> listTimelines() {
     return waitForLeader(Group.CONTROL).findControl().getHistory().stream()
         .map(HistoryEntry::cutover)
         .filter(Objects::nonNull)

@@ -14,7 +14,7 @@ import io.twoshape.protocol.Result;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.rpc.transport.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,7 +69,8 @@ class SpringBootClientTest {
         NettyNetwork.listen(
             loop,
             createNodeInfo(0),
-            new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null));
+            new NodeCredentials(
+                "cluster", "node", TokenDigests.computeDigest("operator"), "app", null));
     ShardMap map =
         new ShardMap(
             1, List.of(createNodeInfo(network.getPort())), List.of(List.of(1)), List.of(List.of()));

@@ -33,6 +33,7 @@ final class ClusterView {
   private final EventLoop loop;
   private final Network network;
   private final List<NodeInfo> seeds;
+  private final ReconnectPacer reconnectPacer;
   private final IntObjectMap<NodeChannel> nodes = new IntObjectHashMap<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private List<NodeInfo> contacts;
@@ -58,6 +59,7 @@ final class ClusterView {
       throw new IllegalArgumentException("seeds contains no store node");
     }
     contacts = this.seeds;
+    reconnectPacer = new ReconnectPacer(loop.nanoTime());
     nextRefreshNanos = loop.nanoTime();
     network.updateNodes(seeds);
   }
@@ -182,7 +184,8 @@ final class ClusterView {
       List<NodeInfo> storeNodes = selectStoreNodes(map.nodes());
       storeNodes.forEach(
           node ->
-              nodes.putIfAbsent(node.id(), new NodeChannel(node, nodes.size(), loop.nanoTime())));
+              nodes.putIfAbsent(
+                  node.id(), new NodeChannel(node, nodes.size(), reconnectPacer, loop.nanoTime())));
       contacts = Stream.concat(storeNodes.stream(), seeds.stream()).toList();
     }
     observeEpoch(description.epoch().summarize());

@@ -29,10 +29,12 @@ final class ConnectionWarmer {
     this.rpcClient = rpcClient;
   }
 
-  /** Delays the first connection to {@code node}, and reopens a later one at once. */
+  /** Delays the first connection to {@code node}, and reopens a later one when it is due. */
   void connectToStandbyLeader(NodeChannel node) {
     if (connectedLeaders.get(node.index)) {
-      rpcClient.openConnection(node.id);
+      if (node.tryAcquireReconnection(loop.nanoTime())) {
+        rpcClient.openConnection(node.id);
+      }
     } else if (!announcedLeaders.get(node.index)) {
       announcedLeaders.set(node.index);
       loop.schedule(

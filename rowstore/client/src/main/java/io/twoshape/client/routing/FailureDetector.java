@@ -11,16 +11,23 @@ import org.jspecify.annotations.Nullable;
  * Owns the attempts in flight, and finds unresponsive nodes and lost requests. A tick reads only
  * the oldest attempt of each node, so its cost does not grow with a backlog.
  *
- * <p>Idle time is counted in ticks, so a pause of this process does not count against a node.
+ * <p>A late tick counts only in part, so a pause of this process does not make a node suspected.
  */
 final class FailureDetector {
   /** A leader that defers requests looks idle too, but it replies to a ping. */
-  private static final int PING_TICK_COUNT = 5;
+  private static final long PING_IDLE_NANOS = 125_000_000;
 
   /**
-   * Below an election timeout, so the search is running when a frozen leader's successor appears.
+   * With the idle time, below an election timeout, so the search is running when a frozen leader's
+   * successor appears.
    */
-  private static final int SUSPICION_TICK_COUNT = 9;
+  private static final long PING_TIMEOUT_NANOS = 100_000_000;
+
+  /**
+   * Below the ping's timeout, so that the loop reads its sockets after a pause and before a
+   * suspicion.
+   */
+  private static final long TICK_NANOS_MAX = 75_000_000;
 
   private static final long LOSS_TIMEOUT_NANOS = 400_000_000;
 
@@ -42,8 +49,8 @@ final class FailureDetector {
   private static final class NodeAttempts extends IntrusiveList<Attempt> {
     boolean monitored;
 
-    /** The consecutive ticks with an attempt in flight and no reply. */
-    int idleTickCount;
+    /** The time with an attempt in flight and no reply. */
+    long idleNanos;
   }
 
   private final EventLoop loop;
@@ -63,7 +70,7 @@ final class FailureDetector {
     attempts.addLast(attempt);
     if (!attempts.monitored) {
       attempts.monitored = true;
-      attempts.idleTickCount = 0;
+      attempts.idleNanos = 0;
       monitoredNodes.add(attempts);
     }
   }
@@ -88,7 +95,7 @@ final class FailureDetector {
     }
     if (senderId == node.getNextHop().id) {
       node.onReplyFromNextHop();
-      getAttempts(node).idleTickCount = 0;
+      getAttempts(node).idleNanos = 0;
     }
     return wasSuspected && !node.isSuspected();
   }
@@ -120,7 +127,7 @@ final class FailureDetector {
     }
   }
 
-  void onTick(long nowNanos) {
+  void onTick(long nowNanos, long tickNanos) {
     // Descending, because the loop removes nodes and a repeated request can append one.
     for (int index = monitoredNodes.size() - 1; index >= 0; index--) {
       NodeAttempts attempts = monitoredNodes.get(index);
@@ -129,21 +136,23 @@ final class FailureDetector {
         attempts.monitored = false;
         monitoredNodes.remove(index);
       } else {
-        countIdleTick(attempts, oldest, nowNanos);
+        countIdleTime(attempts, oldest, nowNanos, Math.min(tickNanos, TICK_NANOS_MAX));
         repeatLostAttempts(attempts, oldest.node, nowNanos);
       }
     }
   }
 
-  private void countIdleTick(NodeAttempts attempts, Attempt oldest, long nowNanos) {
+  private void countIdleTime(NodeAttempts attempts, Attempt oldest, long nowNanos, long tickNanos) {
     NodeChannel node = oldest.node;
     if (node.isSuspected()) {
       return;
     }
-    attempts.idleTickCount++;
-    if (attempts.idleTickCount == PING_TICK_COUNT) {
+    boolean pinged = attempts.idleNanos >= PING_IDLE_NANOS;
+    attempts.idleNanos += tickNanos;
+    if (!pinged && attempts.idleNanos >= PING_IDLE_NANOS) {
+      attempts.idleNanos = PING_IDLE_NANOS;
       sender.pingNode(node, oldest.getCall(), nowNanos);
-    } else if (attempts.idleTickCount >= SUSPICION_TICK_COUNT) {
+    } else if (attempts.idleNanos >= PING_IDLE_NANOS + PING_TIMEOUT_NANOS) {
       // A slow node still replies on a direct connection, so those attempts stay in flight.
       List<Attempt> overdue = node.isRelayed() ? attempts.removeAll() : attempts.copyElements();
       node.transitionToSuspected();

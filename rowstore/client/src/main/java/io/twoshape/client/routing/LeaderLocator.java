@@ -55,6 +55,7 @@ final class LeaderLocator {
   private @Nullable NodeChannel preferredLeader;
 
   private long mapVersion;
+  private boolean leaderReplaced;
   private boolean searching;
   private boolean siteUnreachable;
   private long searchStartNanos;
@@ -92,6 +93,15 @@ final class LeaderLocator {
     return leader != null && !leader.isSuspected();
   }
 
+  /** Returns whether the leader has changed since this site last served a call. */
+  boolean isLeaderReplaced() {
+    return leaderReplaced;
+  }
+
+  void onCallServed() {
+    leaderReplaced = false;
+  }
+
   /** Replaces the presumed leader, and returns whether it changed. */
   boolean updateLeader(@Nullable NodeChannel node) {
     boolean changed = !Objects.equals(leader, node);
@@ -100,6 +110,7 @@ final class LeaderLocator {
         leader.onLeadershipLost();
       }
       leader = node;
+      leaderReplaced = true;
     }
     searching &= !hasResponsiveLeader();
     return changed;
@@ -172,7 +183,7 @@ final class LeaderLocator {
   void probeDirectRoute(Call call, long nowNanos) {
     if (leader != null
         && leader.isRelayed()
-        && leader.tryAcquireDirectProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
+        && leader.tryAcquireBackgroundProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
       sendProbe(leader, leader, call, nowNanos);
     }
   }
@@ -185,7 +196,7 @@ final class LeaderLocator {
     NodeChannel preferred = findPreferredLeader();
     if (preferred != null
         && preferred.isSuspected()
-        && preferred.tryAcquireDirectProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
+        && preferred.tryAcquireBackgroundProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
       sendProbe(preferred, preferred, call, nowNanos);
     }
   }
@@ -260,18 +271,28 @@ final class LeaderLocator {
               detector.onProbeReply(nextHop, node, nowNanos);
               onProbeReply.accept(node, reply);
               probeNamedLeader(nextHop, reply.result(), call, nowNanos);
+              if (nextHop.site != site) {
+                // A relay is adopted at its second reply. This search has used the node's probe for
+                // all shards, so their calls would wait for the next one.
+                probeThroughRelay(nextHop, node, call, nowNanos);
+              }
             }));
   }
 
   /** Probes the suspected leader on the route of a replica that still follows it. */
   private void probeNamedLeader(NodeChannel relay, Result result, Call call, long nowNanos) {
     if (leader != null
-        && leader.isSuspected()
         && result instanceof Result.Retry retry
         && retry.code() == ErrorCode.NOT_LEADER
-        && retry.leaderId() == leader.id
-        && leader.tryAcquireFollowerRelayProbe(nowNanos, RELAY_PROBE_INTERVAL_NANOS)) {
-      sendProbe(relay, leader, call, nowNanos);
+        && retry.leaderId() == leader.id) {
+      probeThroughRelay(relay, leader, call, nowNanos);
+    }
+  }
+
+  private void probeThroughRelay(NodeChannel relay, NodeChannel node, Call call, long nowNanos) {
+    if (node.isSuspected()
+        && node.tryAcquireFollowerRelayProbe(nowNanos, RELAY_PROBE_INTERVAL_NANOS)) {
+      sendProbe(relay, node, call, nowNanos);
     }
   }
 }

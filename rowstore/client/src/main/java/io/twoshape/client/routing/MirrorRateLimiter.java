@@ -2,21 +2,20 @@ package io.twoshape.client.routing;
 
 import io.twoshape.core.driver.MirrorStatistics.Latencies;
 import java.time.Duration;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how many requests a client mirrors before one cutover. The rate rises toward a cold
- * target while both sites are within the latency limit and the real requests are not delayed.
+ * target while both sites are within the latency limit and the real requests are not delayed. A
+ * warm target gets a sample, and every request of its cold shards.
  */
 final class MirrorRateLimiter {
   static final Duration INTERVAL = Duration.ofMillis(200);
   static final int COPY_COUNT_INITIAL = 8;
   private static final int COPY_COUNT_MIN = 2;
 
-  /**
-   * So few copies share no packet. With this many, over a tenth of clients find 1 cold shard in
-   * 200.
-   */
+  /** The sample for a warm target. So few copies share no packet. */
   private static final int COPY_COUNT_WARM = 4;
 
   /** A step of this fraction of the load builds little backlog before it is measured. */
@@ -43,6 +42,9 @@ final class MirrorRateLimiter {
   private final long provenRequestCount;
 
   private boolean targetWarm;
+  private final BitSet coldShards = new BitSet();
+  private final BitSet sampledShards = new BitSet();
+  private double sampleTokenCount = COPY_COUNT_WARM;
 
   // A token bucket, which gains and holds copiesPerInterval.
   private int copiesPerInterval = COPY_COUNT_INITIAL;
@@ -52,6 +54,10 @@ final class MirrorRateLimiter {
   // Of the real requests that have ended in this interval.
   private int requestCount;
   private long latencySumNanos;
+  private int skippedCount;
+
+  /** Whether the last interval skipped no request of a cold shard. */
+  private boolean coldShardsMirrored = true;
 
   /** The lowest mean latency of the real requests in an interval. */
   private long baselineNanos = Long.MAX_VALUE;
@@ -59,6 +65,7 @@ final class MirrorRateLimiter {
   private int intervalCount;
   private int throttledUntilInterval;
   private long totalRequestCount;
+  private long totalColdRequestCount;
   private long totalCopyCount;
   private long totalDiskReadCount;
 
@@ -78,29 +85,48 @@ final class MirrorRateLimiter {
     latencySumNanos += latencyNanos;
   }
 
-  /** Records that a leader has not served the real load lately. */
-  void markTargetCold() {
-    targetWarm = false;
+  /**
+   * Records that the leader of {@code shard} has not served the real load lately, or has failed a
+   * copy.
+   */
+  void markShardCold(int shard) {
+    coldShards.set(shard);
   }
 
-  boolean tryAcquireToken(long nowNanos) {
+  /**
+   * Returns whether to mirror a request of {@code shard}.
+   *
+   * @param leaderReplaced whether the target's leader may be cold; its first request then finds out
+   */
+  boolean tryAcquireToken(long nowNanos, int shard, boolean leaderReplaced) {
     double elapsedIntervals = (double) (nowNanos - refillNanos) / INTERVAL.toNanos();
-    int rate = targetWarm ? Math.min(COPY_COUNT_WARM, copiesPerInterval) : copiesPerInterval;
-    tokenCount = Math.min(rate, tokenCount + elapsedIntervals * rate);
+    int sampleRate = Math.min(COPY_COUNT_WARM, copiesPerInterval);
+    sampleTokenCount = Math.min(sampleRate, sampleTokenCount + elapsedIntervals * sampleRate);
+    tokenCount = Math.min(copiesPerInterval, tokenCount + elapsedIntervals * copiesPerInterval);
     refillNanos = nowNanos;
-    if (tokenCount < 1) {
+    if (!targetWarm || coldShards.get(shard) || (leaderReplaced && !sampledShards.get(shard))) {
+      totalColdRequestCount++;
+      if (tokenCount < 1) {
+        skippedCount++;
+        return false;
+      }
+      tokenCount--;
+    } else if (sampleTokenCount < 1) {
       return false;
+    } else {
+      sampleTokenCount--;
     }
-    tokenCount--;
+    sampledShards.set(shard);
     totalCopyCount++;
     return true;
   }
 
   /** Returns whether more copies would prove nothing, or would delay the real requests. */
   boolean acceptsPartialRate() {
-    return targetWarm
+    return (targetWarm && coldShardsMirrored)
         || (intervalCount < throttledUntilInterval
-            && (totalCopyCount >= WARM_UP_LOAD_INTERVAL_COUNT * computeMeanRequestCount()
+            && (totalCopyCount
+                    >= WARM_UP_LOAD_INTERVAL_COUNT * totalColdRequestCount / intervalCount
                 || intervalCount >= WARM_UP_INTERVAL_COUNT_MAX));
   }
 
@@ -110,9 +136,7 @@ final class MirrorRateLimiter {
     totalDiskReadCount += diskReadCount;
     meanRequestCountMax = Math.max(meanRequestCountMax, computeMeanRequestCount());
     targetWarm &=
-        target.isWithinLimit()
-            && totalDiskReadCount
-                <= DISK_READ_COUNT_TOLERANCE + totalCopyCount / COPIES_PER_DISK_READ_MIN
+        totalDiskReadCount <= DISK_READ_COUNT_TOLERANCE + totalCopyCount / COPIES_PER_DISK_READ_MIN
             && computeMeanRequestCount() <= provenRequestCount;
     if (!source.isWithinLimit()) {
       copiesPerInterval = COPY_COUNT_MIN;
@@ -122,10 +146,10 @@ final class MirrorRateLimiter {
       copiesPerInterval = Math.max(COPY_COUNT_MIN, copiesPerInterval / 2);
       throttledUntilInterval = 0;
     } else if (requestCount > 0) {
-      followLatency(
-          latencySumNanos / requestCount,
-          target.requestCount() > 0 && target.requestCount() < source.requestCount());
+      followLatency(latencySumNanos / requestCount, target.requestCount() > 0 && skippedCount > 0);
     }
+    coldShardsMirrored = skippedCount == 0;
+    skippedCount = 0;
     requestCount = 0;
     latencySumNanos = 0;
   }
@@ -135,7 +159,7 @@ final class MirrorRateLimiter {
     if (meanNanos > baselineNanos + baselineNanos / 10 + DELAY_TOLERANCE_NANOS) {
       throttledUntilInterval = intervalCount + THROTTLE_INTERVAL_COUNT;
       copiesPerInterval = Math.max(COPY_COUNT_INITIAL, copiesPerInterval / 2);
-    } else if (partlyMirrored && !targetWarm) {
+    } else if (partlyMirrored) {
       copiesPerInterval +=
           Math.min(copiesPerInterval, Math.max(COPY_COUNT_INITIAL, requestCount / STEP_DIVISOR));
     }

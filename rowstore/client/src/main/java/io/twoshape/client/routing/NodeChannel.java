@@ -45,6 +45,7 @@ final class NodeChannel {
   private final ProbeLimiter followerRelayProbes;
   private final ProbeLimiter otherSiteRelayProbes;
   private final ProbeLimiter successorProbes;
+  private final ReconnectPacer pacer;
   private int otherSiteRelayIndex;
 
   private State state = DIRECT;
@@ -62,10 +63,11 @@ final class NodeChannel {
    */
   private long clockOffsetNanos;
 
-  NodeChannel(NodeInfo node, int index, long nowNanos) {
+  NodeChannel(NodeInfo node, int index, ReconnectPacer pacer, long nowNanos) {
     id = node.id();
     site = node.site();
     this.index = index;
+    this.pacer = pacer;
     newestRepliedSentNanos = nowNanos;
     lastMirroredReplyNanos = nowNanos;
     reconnectDeadlineNanos = nowNanos;
@@ -88,9 +90,19 @@ final class NodeChannel {
     return state instanceof Relayed relayed ? relayed.relay() : this;
   }
 
+  private void transitionTo(State next) {
+    if (state instanceof Direct) {
+      pacer.onDirectRouteLost();
+    }
+    state = next;
+    if (next instanceof Direct) {
+      pacer.onDirectRouteRestored(id);
+    }
+  }
+
   void transitionToSuspected() {
     if (!isSuspected()) {
-      state = new Suspected(null);
+      transitionTo(new Suspected(null));
     }
   }
 
@@ -119,7 +131,7 @@ final class NodeChannel {
 
   void onDirectProbeReply() {
     if (isRelayed()) {
-      state = DIRECT;
+      transitionTo(DIRECT);
     }
   }
 
@@ -127,7 +139,7 @@ final class NodeChannel {
   void onReplyFromNextHop() {
     failureConfirmed = false;
     if (isSuspected()) {
-      state = DIRECT;
+      transitionTo(DIRECT);
     }
   }
 
@@ -136,10 +148,10 @@ final class NodeChannel {
     if (state instanceof Suspected suspected) {
       Long firstReplyNanos = suspected.firstRelayedReplyNanos();
       if (firstReplyNanos == null) {
-        state = new Suspected(nowNanos);
+        transitionTo(new Suspected(nowNanos));
       } else if (nowNanos - firstReplyNanos >= RELAY_DELAY_NANOS
           && nowNanos - reconnectDeadlineNanos >= 0) {
-        state = new Relayed(relay);
+        transitionTo(new Relayed(relay));
       }
     }
   }
@@ -187,6 +199,16 @@ final class NodeChannel {
 
   boolean tryAcquireDirectProbe(long nowNanos, long intervalNanos) {
     return directProbes.tryAcquire(nowNanos, intervalNanos);
+  }
+
+  /** Returns whether a direct probe is due that no call waits for. */
+  boolean tryAcquireBackgroundProbe(long nowNanos, long intervalNanosMin) {
+    return tryAcquireReconnection(nowNanos) && directProbes.tryAcquire(nowNanos, intervalNanosMin);
+  }
+
+  /** Returns whether the connection may be reopened although no call needs it. */
+  boolean tryAcquireReconnection(long nowNanos) {
+    return state instanceof Direct || pacer.tryAcquire(id, nowNanos);
   }
 
   boolean tryAcquireFollowerRelayProbe(long nowNanos, long intervalNanos) {

@@ -80,6 +80,7 @@ final class RequestMirror {
   private final EventLoop loop;
   private final Network network;
   private final FailureDetector detector;
+  private final boolean enabled;
   private final long clientId;
   private final MirrorBatcher<Copy> batcher;
 
@@ -99,7 +100,8 @@ final class RequestMirror {
   private long latencyMaxNanos;
   private boolean targetReplied;
 
-  RequestMirror(EventLoop loop, Network network, FailureDetector detector) {
+  RequestMirror(EventLoop loop, Network network, FailureDetector detector, boolean enabled) {
+    this.enabled = enabled;
     this.loop = loop;
     this.network = network;
     this.detector = detector;
@@ -110,6 +112,9 @@ final class RequestMirror {
 
   /** Starts to time the call of {@code firstAttempt}. */
   void startSample(Attempt firstAttempt) {
+    if (!enabled) {
+      return;
+    }
     long nowNanos = firstAttempt.sentNanos;
     if (firstAttempt.epoch > epoch || nowNanos - lastRequestNanos >= IDLE_NANOS_MAX) {
       limiter =
@@ -125,12 +130,13 @@ final class RequestMirror {
   }
 
   /**
-   * Copies a timed call to {@code target} if the rate allows. This waits for the end of the call,
-   * because its reply names the standby's current leader.
+   * Copies a timed call to the leader of {@code standby} if the rate allows. This waits for the end
+   * of the call, because its reply names the standby's current leader.
    *
    * @param result null if the call was abandoned
    */
-  void onCallEnded(Attempt firstAttempt, @Nullable Result result, @Nullable NodeChannel target) {
+  void onCallEnded(Attempt firstAttempt, @Nullable Result result, LeaderLocator standby) {
+    NodeChannel target = standby.getLeader();
     Call call = firstAttempt.getCall();
     call.setTimedAttempt(null);
     long nowNanos = loop.nanoTime();
@@ -142,7 +148,9 @@ final class RequestMirror {
       // Probes have proven this route, and the clients with a direct one judge the node.
       return;
     }
-    if (target == null || latencyNanos > latencyMaxNanos || !limiter.tryAcquireToken(nowNanos)) {
+    if (target == null
+        || latencyNanos > latencyMaxNanos
+        || !limiter.tryAcquireToken(nowNanos, call.getShard(), standby.isLeaderReplaced())) {
       sourceLatencies.addLatency(firstAttempt.node, latencyNanos, latencyMaxNanos, null);
       return;
     }
@@ -166,7 +174,7 @@ final class RequestMirror {
     recordCopy(copy, nowNanos, refusal);
     diskReadCount += reply.readDisk() ? 1 : 0;
     if (!reply.recentlyPrimary()) {
-      limiter.markTargetCold();
+      limiter.markShardCold(copy.request.shard());
     }
     if (!targetReplied && refusal == null) {
       // This node leads a shard at the target, so the control leader will send it the seal.
@@ -195,6 +203,9 @@ final class RequestMirror {
   private void recordCopy(Copy copy, long nowNanos, @Nullable ErrorCode refusal) {
     sourceLatencies.addLatency(copy.source, copy.sourceLatencyNanos, latencyMaxNanos, null);
     targetLatencies.addLatency(copy.target, nowNanos - copy.sentNanos, latencyMaxNanos, refusal);
+    if (refusal != null || nowNanos - copy.sentNanos > latencyMaxNanos) {
+      limiter.markShardCold(copy.request.shard());
+    }
   }
 
   /** Removes the oldest calls that have ended or are overdue, and counts the latter as failed. */

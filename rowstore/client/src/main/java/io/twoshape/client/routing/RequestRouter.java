@@ -29,7 +29,7 @@ public final class RequestRouter {
   private final RouterSettings settings;
   private final ClusterView cluster;
   private final RpcClient rpcClient;
-  private final Dispatcher dispatcher;
+  private final ShardDispatcher dispatcher;
   private final WriteFence fence;
   private int outstandingCallCount;
   private boolean closed;
@@ -44,7 +44,7 @@ public final class RequestRouter {
     this.settings = settings;
     cluster = new ClusterView(loop, network, seeds);
     rpcClient = new RpcClient(loop, network);
-    dispatcher = new Dispatcher(loop, network, cluster, rpcClient);
+    dispatcher = new ShardDispatcher(loop, network, cluster, rpcClient, settings.mirrorsRequests());
     fence = new WriteFence(loop, rpcClient, dispatcher);
   }
 

@@ -8,8 +8,11 @@ import java.time.Duration;
  * @param timeout how long a call is retried
  * @param outstandingCallCountMax the number of unfinished calls at which a new one is refused with
  *     OVERLOADED
+ * @param mirrorsRequests false for a measuring tool, which the mirror gate must not count as an app
+ *     server
  */
-public record RouterSettings(Duration timeout, int outstandingCallCountMax) {
+public record RouterSettings(
+    Duration timeout, int outstandingCallCountMax, boolean mirrorsRequests) {
   /** A longer timeout would overflow a deadline in nanoseconds, so it is shortened to this. */
   private static final Duration TIMEOUT_MAX = Duration.ofDays(36_500);
 
@@ -23,6 +26,10 @@ public record RouterSettings(Duration timeout, int outstandingCallCountMax) {
     timeout = normalizeTimeout(timeout);
   }
 
+  public RouterSettings(Duration timeout, int outstandingCallCountMax) {
+    this(timeout, outstandingCallCountMax, true);
+  }
+
   static Duration normalizeTimeout(Duration timeout) {
     if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("timeout " + timeout + " must be positive");
@@ -31,6 +38,10 @@ public record RouterSettings(Duration timeout, int outstandingCallCountMax) {
   }
 
   public RouterSettings withTimeout(Duration newTimeout) {
-    return new RouterSettings(newTimeout, outstandingCallCountMax);
+    return new RouterSettings(newTimeout, outstandingCallCountMax, mirrorsRequests);
+  }
+
+  public RouterSettings withMirroring(boolean enabled) {
+    return new RouterSettings(timeout, outstandingCallCountMax, enabled);
   }
 }

@@ -204,6 +204,7 @@ final class ShardRouter {
       if (retries != null) {
         retries.onCallServed(call);
       }
+      view.getLocator(attempt.node.site).onCallServed();
       completeCall(call, result, reply.epoch());
     }
     if (leaderChanged) {
@@ -248,7 +249,7 @@ final class ShardRouter {
     if (timedAttempt != null) {
       LeaderLocator standby = view.getLocator(view.getEpoch().primarySite().getOther());
       standby.prepareRoute(call, loop.nanoTime());
-      mirror.onCallEnded(timedAttempt, result, standby.getLeader());
+      mirror.onCallEnded(timedAttempt, result, standby);
     }
     if (wasLastCall) {
       stalledEpoch = NOT_STALLED;

@@ -53,13 +53,13 @@ final class WriteFence {
 
   private final EventLoop loop;
   private final RpcClient rpcClient;
-  private final Dispatcher dispatcher;
+  private final ShardDispatcher dispatcher;
   private final Map<RequestId, Entry> entries = new LinkedHashMap<>();
   private final Map<RowId, Set<Entry>> entriesByRow = new HashMap<>();
   private int rowCount;
   private boolean closed;
 
-  WriteFence(EventLoop loop, RpcClient rpcClient, Dispatcher dispatcher) {
+  WriteFence(EventLoop loop, RpcClient rpcClient, ShardDispatcher dispatcher) {
     this.loop = loop;
     this.rpcClient = rpcClient;
     this.dispatcher = dispatcher;

@@ -11,6 +11,7 @@ class MirrorRateLimiterTest {
   private int requestCount = 160;
   private long latencyMillis = 5;
   private int diskReadCount;
+  private int shardCount = 1;
 
   @Test
   void coldTargetGetsEveryRequestAfterARamp() {
@@ -34,10 +35,33 @@ class MirrorRateLimiterTest {
   void oneColdReplyStartsTheRamp() {
     startMirroringToThePreviousSource();
 
-    limiter.markTargetCold();
+    limiter.markShardCold(0);
 
+    runIntervals(1);
     assertThat(limiter.acceptsPartialRate()).isFalse();
     assertThat(runIntervals(20)).isEqualTo(requestCount);
+  }
+
+  @Test
+  void oneColdShardAmongManyIsMirroredWholeWithoutARamp() {
+    shardCount = 40;
+    startMirroringToThePreviousSource();
+
+    limiter.markShardCold(7);
+
+    assertThat(runIntervals(1)).isBetween(7, 9);
+    assertThat(limiter.acceptsPartialRate()).isTrue();
+  }
+
+  @Test
+  void replacedLeaderGetsOneCopyBeyondTheSample() {
+    startMirroringToThePreviousSource();
+    while (limiter.tryAcquireToken(nowNanos, 0, false)) {
+      limiter.recordRequest(latencyMillis * 1_000_000);
+    }
+
+    assertThat(limiter.tryAcquireToken(nowNanos, 7, true)).isTrue();
+    assertThat(limiter.tryAcquireToken(nowNanos, 7, true)).isFalse();
   }
 
   @Test
@@ -73,7 +97,7 @@ class MirrorRateLimiterTest {
       for (int request = 0; request < requestCount; request++) {
         nowNanos += MirrorRateLimiter.INTERVAL.toNanos() / requestCount;
         limiter.recordRequest(latencyMillis * 1_000_000);
-        copyCount += limiter.tryAcquireToken(nowNanos) ? 1 : 0;
+        copyCount += limiter.tryAcquireToken(nowNanos, request % shardCount, false) ? 1 : 0;
       }
       limiter.endInterval(
           new Latencies(requestCount, 0, 0, null, 0),

@@ -104,6 +104,11 @@ public final class PlacementPlanner implements ClusterManager {
   }
 
   @Override
+  public boolean isMembershipCurrent() {
+    return nodes.findMapVersionMax() > 0 && !nodes.isMapOutdated();
+  }
+
+  @Override
   public Optional<PlacementChange> planPlacement(Epoch epoch) {
     if (nodes.isMapOutdated()) {
       return Optional.empty();

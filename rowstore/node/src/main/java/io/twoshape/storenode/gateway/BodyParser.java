@@ -9,7 +9,7 @@ import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.format.RowJson;
-import io.twoshape.server.http.EpochSource;
+import io.twoshape.server.http.CommittedEpochSource;
 import io.twoshape.server.http.HttpExchange;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,10 +24,10 @@ final class BodyParser {
   /** The delays double up to this one, so a write waits for its epoch for about a second. */
   private static final long RETRY_DELAY_MILLIS_MAX = 512;
 
-  private final EpochSource epochs;
+  private final CommittedEpochSource epochs;
   private volatile Epoch cachedEpoch = Epoch.INITIAL;
 
-  BodyParser(EpochSource epochs) {
+  BodyParser(CommittedEpochSource epochs) {
     this.epochs = epochs;
   }
 

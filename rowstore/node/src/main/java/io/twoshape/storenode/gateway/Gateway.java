@@ -5,7 +5,7 @@ import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.server.http.EpochSource;
+import io.twoshape.server.http.CommittedEpochSource;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.http.RouteInputs;
@@ -34,7 +34,7 @@ public final class Gateway {
   /** Creates a gateway that calls {@code routerFactory} on each HTTP loop's first row request. */
   public Gateway(
       Function<NettyEventLoop, RequestRouter> routerFactory,
-      EpochSource epochs,
+      CommittedEpochSource epochs,
       LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
     this.routerFactory = routerFactory;

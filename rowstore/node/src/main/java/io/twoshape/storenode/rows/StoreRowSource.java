@@ -45,7 +45,11 @@ public final class StoreRowSource implements RowSource {
   }
 
   @Override
-  public PlanCheck checkPlan(Plan plan, PlanCheck.Options options) {
+  public List<PlanCheck> checkPlan(List<Plan> plans, PlanCheck.Options options) {
+    return List.of(checkTable(Plan.requireOneTable(plans), options));
+  }
+
+  private PlanCheck checkTable(Plan plan, PlanCheck.Options options) {
     Table table =
         plan.attach(assumeRolledBack(plan.selectTable(epoch.tables())), epoch.number() + 1);
     RowSampler.Sample sample =

@@ -21,10 +21,27 @@ record IdleCoreGate(DoubleSupplier cpuLoad, int coreCount, Duration sampleInterv
 
   /** Blocks until a sample has enough idle cores, or an unknown load. */
   void awaitIdleCores() throws InterruptedException {
+    var _ = tryAwaitIdleCores(IDLE_CORE_COUNT_MIN, Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #awaitIdleCores}, for a node that leads no shard and so needs no spare capacity. It
+   * returns false after two samples.
+   */
+  boolean tryAwaitOneIdleCore() throws InterruptedException {
+    return tryAwaitIdleCores(1, 2);
+  }
+
+  private boolean tryAwaitIdleCores(double idleCountMin, long sampleCountMax)
+      throws InterruptedException {
     // The first value covers an unknown interval.
     var _ = cpuLoad.getAsDouble();
-    do {
+    for (long sampleIndex = 0; sampleIndex < sampleCountMax; sampleIndex++) {
       Thread.sleep(sampleInterval);
-    } while ((1 - cpuLoad.getAsDouble()) * coreCount < IDLE_CORE_COUNT_MIN);
+      if ((1 - cpuLoad.getAsDouble()) * coreCount >= idleCountMin) {
+        return true;
+      }
+    }
+    return false;
   }
 }

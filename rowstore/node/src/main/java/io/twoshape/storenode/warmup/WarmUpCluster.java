@@ -37,11 +37,14 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
- * Two sites of one control node and three store nodes, in one process. They use the production
+ * Two sites of two control nodes and three store nodes, in one process. They use the production
  * transport and storage, since the JIT compiler specializes code for the classes and branches that
  * it has seen. The sockets are on loopback, with tokens that never leave this object.
  */
 final class WarmUpCluster {
+  /** The fewest to which a seal is delegated. */
+  private static final int CONTROL_NODE_COUNT = 2;
+
   private static final int REPLICA_COUNT = 3;
   private static final int SHARD_COUNT = 3;
   private static final LsmSettings STORAGE_SETTINGS =
@@ -71,7 +74,8 @@ final class WarmUpCluster {
   /** Binds the nodes' ports. It blocks, so call it off the loop. */
   void bindPorts(NettyEventLoop ioLoop) {
     for (Site site : Site.values()) {
-      bindPort(NodeInfo.Role.CONTROL, site, loop);
+      IntStream.range(0, CONTROL_NODE_COUNT)
+          .forEach(_ -> bindPort(NodeInfo.Role.CONTROL, site, loop));
       IntStream.range(0, REPLICA_COUNT).forEach(_ -> bindPort(NodeInfo.Role.STORE, site, ioLoop));
     }
   }

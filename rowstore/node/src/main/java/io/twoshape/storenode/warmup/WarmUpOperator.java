@@ -6,6 +6,7 @@ import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,8 +52,13 @@ final class WarmUpOperator {
     steps.add(new Step(new Command.Advance(Phase.DUAL_SHAPE, false), 2 * tenth));
     steps.add(new Step(new Command.Advance(Phase.SITE_CUTOVER, false), tenth));
     for (int index = 0; index < ROLLBACK_COUNT; index++) {
-      steps.add(new Step(new Command.Rollback(Phase.READ_FLIP, false), tenth / 2));
-      steps.add(new Step(new Command.Advance(Phase.SITE_CUTOVER, false), tenth / 2));
+      // A real cutover may be decided at either site.
+      DecisionSite site = index == 0 ? DecisionSite.SOURCE : DecisionSite.TARGET;
+      steps.add(
+          new Step(new Command.Rollback(Phase.READ_FLIP, false).withDecisionSite(site), tenth / 2));
+      steps.add(
+          new Step(
+              new Command.Advance(Phase.SITE_CUTOVER, false).withDecisionSite(site), tenth / 2));
     }
     // A user's translator may lose part of its sample texts.
     steps.add(new Step(new Command.Advance(Phase.CONTRACT, false, false, true), tenth));

@@ -4,11 +4,11 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.disk.FileTrees;
+import io.twoshape.server.node.NodeService;
 import io.twoshape.store.storage.ChunkCompressor;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,8 +34,8 @@ public final class WarmUpTrigger {
       new LinkConditions(10_000, 1_000_000_000, 0, List.of());
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  /** A node that joins a running cluster first needs its cores to take back its shards. */
-  private static final Duration RESTART_POLL_INTERVAL = Duration.ofSeconds(20);
+  /** A restarted node without a JIT warm-up first needs its cores to take back its shards. */
+  private static final Duration PRELOAD_DELAY = Duration.ofSeconds(20);
 
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Logger LOG = LoggerFactory.getLogger(WarmUpTrigger.class);
@@ -74,61 +74,74 @@ public final class WarmUpTrigger {
   }
 
   /**
-   * Polls {@code isReady} on the node's {@code loop}, so that start-up and recovery go first.
-   * {@code onEnded} runs off the loop.
+   * Waits on the node's {@code loop} until {@code service} is ready, so that start-up and recovery
+   * go first. {@code onEnded} runs off the loop.
    *
-   * @param cutoverBlocker gets true, on the loop, while a {@code bootstrap} node warms up: all do
-   *     so at once, without waiting for idle cores
+   * <p>All {@code bootstrap} nodes warm up at once, and a cutover waits for them. A restarted node
+   * leaves its shards with their leaders instead.
    */
   public void startWhenReady(
-      EventLoop loop,
-      boolean bootstrap,
-      BooleanSupplier isReady,
-      Consumer<Boolean> cutoverBlocker,
-      Runnable onEnded) {
+      EventLoop loop, boolean bootstrap, NodeService service, Runnable onEnded) {
+    loop.execute(
+        () -> service.setLeadershipDeferred(!bootstrap && Boolean.getBoolean(ENABLED_PROPERTY)));
+    pollReadiness(loop, bootstrap, service, onEnded);
+  }
 
+  private void pollReadiness(
+      EventLoop loop, boolean bootstrap, NodeService service, Runnable onEnded) {
     loop.schedule(
-        bootstrap ? POLL_INTERVAL : RESTART_POLL_INTERVAL,
+        bootstrap || Boolean.getBoolean(ENABLED_PROPERTY) ? POLL_INTERVAL : PRELOAD_DELAY,
         () -> {
-          if (isReady.getAsBoolean()) {
-            cutoverBlocker.accept(bootstrap);
+          if (service.findUnreadyReason().isEmpty()) {
+            service.setWarmingUp(bootstrap);
             Thread.ofPlatform()
                 .name("warm-up")
                 .daemon()
                 .start(
                     () -> {
-                      warmUpNode(bootstrap);
-                      loop.execute(() -> cutoverBlocker.accept(false));
+                      warmUpNode(
+                          bootstrap,
+                          deferred -> loop.execute(() -> service.setLeadershipDeferred(deferred)));
+                      loop.execute(() -> service.setWarmingUp(false));
                       onEnded.run();
                     });
           } else {
-            startWhenReady(loop, bootstrap, isReady, cutoverBlocker, onEnded);
+            pollReadiness(loop, bootstrap, service, onEnded);
           }
         });
   }
 
-  private void warmUpNode(boolean bootstrap) {
+  private void warmUpNode(boolean bootstrap, Consumer<Boolean> setLeadershipDeferred) {
     try {
       // Cheap enough for every node. Otherwise expand waits while all nodes load the translators.
       new WarmUpTable().preloadPlan();
       ChunkCompressor.preloadLibrary();
       if (Boolean.getBoolean(ENABLED_PROPERTY)) {
-        runWarmUp(bootstrap);
+        if (!bootstrap) {
+          awaitSpareCapacity(IdleCoreGate.createForMachine(), setLeadershipDeferred);
+        }
+        LOG.info("rehearsing a migration on temporary stores with generated rows");
+        var _ = JitWarmUp.runMigration(directory, requestCount, link, TIMEOUT);
+        LOG.info("the JIT warm-up has ended");
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (RuntimeException e) {
       LOG.warn("the warm-up failed, so the first cutover may pause writes for longer", e);
+    } finally {
+      setLeadershipDeferred.accept(false);
     }
   }
 
-  private void runWarmUp(boolean bootstrap) throws InterruptedException {
-    if (!bootstrap) {
-      // A restarted node serves requests, and a JIT warm-up on saturated cores would delay them.
-      IdleCoreGate.createForMachine().awaitIdleCores();
+  /**
+   * A JIT warm-up on saturated cores would delay requests, so a busy node serves its shards first.
+   */
+  static void awaitSpareCapacity(IdleCoreGate gate, Consumer<Boolean> setLeadershipDeferred)
+      throws InterruptedException {
+    if (!gate.tryAwaitOneIdleCore()) {
+      setLeadershipDeferred.accept(false);
+      gate.awaitIdleCores();
+      setLeadershipDeferred.accept(true);
     }
-    LOG.info("rehearsing a migration on temporary stores with generated rows");
-    var _ = JitWarmUp.runMigration(directory, requestCount, link, TIMEOUT);
-    LOG.info("the JIT warm-up has ended");
   }
 }

@@ -11,10 +11,10 @@ import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.security.Tokens;
+import io.twoshape.rpc.security.TokenDigests;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.Json;
-import io.twoshape.server.http.EpochSource;
+import io.twoshape.server.http.CommittedEpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.http.HttpServer;
 import java.io.IOException;
@@ -32,7 +32,7 @@ import java.util.function.Function;
 final class TestGateway implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final NodeCredentials CREDENTIALS =
-      new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null);
+      new NodeCredentials("cluster", "node", TokenDigests.computeDigest("operator"), "app", null);
 
   private final NettyEventLoop loop = new NettyEventLoop("test", Throwable::printStackTrace);
   private final HttpClient http =
@@ -45,7 +45,7 @@ final class TestGateway implements AutoCloseable {
       Function<ClientMessage.Request, ClientMessage.Reply> handler)
       throws IOException {
     NodeInfo storeNode = startStoreNode(describedEpoch, handler);
-    EpochSource epochs = onEpoch -> onEpoch.accept(gatewayEpoch);
+    CommittedEpochSource epochs = onEpoch -> onEpoch.accept(gatewayEpoch);
     NettyNetwork network =
         NettyNetwork.createClient(
             loop, CREDENTIALS.toClientCredentials(Peer.Role.APP), "gateway", Site.A);

@@ -32,6 +32,12 @@ public final class ControlLink {
   // Writes are paused during a seal, so a lost drain acknowledgement must not wait for the next
   // heartbeat.
   private static final Duration SEAL_RETRY_DELAY_MIN = Duration.ofMillis(60);
+
+  /** The retries of all leaders reach the deciding node, so their total rate must not grow. */
+  private static final Duration SEAL_RETRY_DELAY_PER_NODE = Duration.ofMillis(1);
+
+  private static final Duration SEAL_RETRY_DELAY_MAX = Duration.ofMillis(750);
+
   private static final Duration PEER_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration FETCH_INTERVAL_MIN = Duration.ofMillis(100);
 
@@ -45,6 +51,11 @@ public final class ControlLink {
     /** Delivers committed epochs in ascending order. It may skip some. */
     void onEpoch(Epoch epoch);
 
+    /**
+     * Asks the local shard leaders to refuse the seal that precedes the uncommitted {@code abort}.
+     */
+    default void onWithdrawal(Epoch abort) {}
+
     /** Delivers a changed work order, after the epoch that it names. */
     void onWork(WorkOrder order);
 
@@ -52,6 +63,8 @@ public final class ControlLink {
     void onShardMap(ShardMap map);
 
     default void onPositionMessage(int senderId, ControlMessage.PositionMessage message) {}
+
+    default void onSiteMessage(int senderId, ControlMessage.SiteMessage message) {}
 
     /** Returns the newest epoch that a shard led by this node has committed. */
     Epoch findNewestLeaderEpoch();
@@ -76,6 +89,11 @@ public final class ControlLink {
       return false;
     }
 
+    /** See {@link PromotionWatch}. */
+    default boolean isSiteConfirmed() {
+      return true;
+    }
+
     boolean isDiskHung();
 
     /** Returns whether the operator has stated that the disk is not an old copy. */
@@ -95,6 +113,7 @@ public final class ControlLink {
   private final Node node;
   private final NodeReportBuilder reports;
   private final PlanPreloader planPreloader;
+  private final DrainReporter drainReporter;
 
   private ShardMap map;
   private Epoch epoch = Epoch.INITIAL;
@@ -124,6 +143,7 @@ public final class ControlLink {
     this.node = node;
     reports = new NodeReportBuilder(self.site(), loop, network, node);
     planPreloader = new PlanPreloader(loop, network);
+    drainReporter = new DrainReporter(loop, network, node);
     nextFetchNanos = loop.nanoTime();
     network.register(ControlMessage.PROTOCOL, this::onMessage);
     loop.execute(this::sendHeartbeat);
@@ -137,6 +157,7 @@ public final class ControlLink {
 
   /** Reports the shards whose progress changed. Calls within one loop turn share a message. */
   public void reportNow() {
+    drainReporter.reportNow();
     if (!reportQueued && hasControlLeader()) {
       reportQueued = true;
       loop.execute(this::sendReport);
@@ -195,6 +216,8 @@ public final class ControlLink {
       }
     } else if (message instanceof ControlMessage.PositionMessage position) {
       node.onPositionMessage(sender.id(), position);
+    } else if (message instanceof ControlMessage.SiteMessage siteMessage) {
+      node.onSiteMessage(sender.id(), siteMessage);
     } else if (message instanceof Committed committed) {
       // After a restore, a store node's map may be of an abandoned history.
       if (committed.map() != null
@@ -203,6 +226,13 @@ public final class ControlLink {
         acceptMap(committed.map());
       }
       onCommittedEpoch(sender.id(), resolveEpoch(committed.epoch()));
+    } else if (message instanceof ControlMessage.DrainQuery(EpochUpdate seal)) {
+      onDrainQuery(sender.id(), seal);
+    } else if (message instanceof ControlMessage.Withdrawal(Epoch abort)) {
+      // The seal and the epoch before it have the tables of the abort.
+      if (epoch.number() >= abort.number() - 2 && epoch.number() < abort.number()) {
+        node.onWithdrawal(abort.withTables(epoch.tables()));
+      }
     } else if (message instanceof Fetch fetch) {
       onFetch(sender.id(), fetch);
     } else if (message instanceof ControlMessage.MapChange(MapDelta delta)) {
@@ -289,6 +319,13 @@ public final class ControlLink {
     }
   }
 
+  private void onDrainQuery(int deciderId, EpochUpdate seal) {
+    acceptEpoch(resolveEpoch(seal));
+    if (epoch.number() == seal.epoch().number() && self.site() != epoch.primarySite()) {
+      drainReporter.startReports(deciderId, epoch.number());
+    }
+  }
+
   private void onFetch(int senderId, Fetch fetch) {
     if (senderId == controlLeaderId) {
       network.send(senderId, ControlMessage.PROTOCOL, new Committed(null, map));
@@ -369,10 +406,11 @@ public final class ControlLink {
   private void acceptEpoch(@Nullable Epoch received) {
     if (received != null && received.number() > epoch.number()) {
       epoch = received;
+      drainReporter.stopReports();
       published = published.advanceTo(received);
       node.onEpoch(received);
       if (received.sealed()) {
-        scheduleSealRetry(received.number(), SEAL_RETRY_DELAY_MIN);
+        scheduleSealRetry(received.number(), computeFirstSealRetryDelay());
       }
     }
   }
@@ -395,6 +433,14 @@ public final class ControlLink {
     }
   }
 
+  private Duration computeFirstSealRetryDelay() {
+    return Duration.ofNanos(
+        Math.clamp(
+            map.nodes().size() * SEAL_RETRY_DELAY_PER_NODE.toNanos(),
+            SEAL_RETRY_DELAY_MIN.toNanos(),
+            SEAL_RETRY_DELAY_MAX.toNanos()));
+  }
+
   /**
    * The delay doubles, because the retries of many nodes would slow a busy control leader further.
    */
@@ -405,7 +451,11 @@ public final class ControlLink {
           if (epoch.number() == sealNumber) {
             retrySealMessages();
             scheduleSealRetry(
-                sealNumber, Collections.min(List.of(delay.multipliedBy(2), HEARTBEAT_INTERVAL)));
+                sealNumber,
+                Collections.max(
+                    List.of(
+                        delay,
+                        Collections.min(List.of(delay.multipliedBy(2), HEARTBEAT_INTERVAL)))));
           }
         });
   }
@@ -416,6 +466,7 @@ public final class ControlLink {
     }
     if (self.site() != epoch.primarySite()) {
       reports.clearReportedProgress();
+      drainReporter.repeatReport();
       reportNow();
     }
     fetchEpoch();

@@ -9,6 +9,8 @@ import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Promotions;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.core.schema.Table;
@@ -111,6 +113,35 @@ public sealed interface ControlMessage {
   @Tag(10)
   record OrderQuery(long epoch, long orderTerm) implements ControlMessage {}
 
+  /** A delegated seal, from its decider's leader. A target node answers with drain proofs. */
+  @Tag(50)
+  record DrainQuery(EpochUpdate seal) implements ControlMessage {}
+
+  /** The target shards whose committed epoch is the seal {@code sealNumber}. */
+  @Tag(51)
+  record DrainProof(long sealNumber, List<Integer> shards) implements ControlMessage {}
+
+  /**
+   * Asks the source's shards to refuse a delegated seal.
+   *
+   * @param abort that seal's abort, without its tables. It is not committed.
+   */
+  @Tag(52)
+  record Withdrawal(Epoch abort) implements ControlMessage {}
+
+  /** A message of a {@link PromotionWatch}, with every promotion that its sender knows of. */
+  sealed interface SiteMessage extends ControlMessage {
+    Promotions promotions();
+  }
+
+  /** Asks a store node whether the sender's site has been deposed. */
+  @Tag(40)
+  record SiteQuery(long nonce, Promotions promotions) implements SiteMessage {}
+
+  /** Confirms that no promotion but {@code promotions} preceded the query with {@code nonce}. */
+  @Tag(41)
+  record SiteReply(long nonce, Promotions promotions) implements SiteMessage {}
+
   /** One shard, as its leader sees it. */
   record ShardReport(ShardStatus status, ReplicaSet replicas, long requestsPerSecond) {}
 
@@ -129,7 +160,8 @@ public sealed interface ControlMessage {
       TrafficTotals traffic,
       long requestDelayMillis,
       boolean warmingUp,
-      boolean certificateExpired) {}
+      boolean certificateExpired,
+      boolean siteUnconfirmed) {}
 
   /**
    * Who uses which shape.

@@ -23,7 +23,7 @@ final class NodeReportBuilder {
   private final EventLoop loop;
   private final Network network;
   private final ControlLink.Node node;
-  private final UsageSampler usageSampler;
+  private final UsageReportBuilder usageSampler;
   private final RequestDelayMeter delayMeter = new RequestDelayMeter();
   private final Map<Integer, List<Object>> reportedProgress = new HashMap<>();
 
@@ -32,7 +32,7 @@ final class NodeReportBuilder {
     this.loop = loop;
     this.network = network;
     this.node = node;
-    usageSampler = new UsageSampler(loop);
+    usageSampler = new UsageReportBuilder(loop);
   }
 
   /** Makes the next report repeat every shard. */
@@ -104,6 +104,7 @@ final class NodeReportBuilder {
             Math.max(network.getClientBacklogNanos(), node.getWriteBacklogNanos()),
             traffic.writeLatency()),
         node.isWarmingUp(),
-        node.isCertificateExpired());
+        node.isCertificateExpired(),
+        !node.isSiteConfirmed());
   }
 }

@@ -84,8 +84,10 @@ public final class TrustCheck {
                 switch (ShardCommand.CODEC.decode(command)) {
                   case ShardCommand.Changes changes ->
                       Optional.of(changes.firstPosition() + changes.changes().size() - 1);
+                  case ShardCommand.Promote promote -> Optional.of(promote.computePosition());
                   case ShardCommand.InstallCopy install -> Optional.of(install.image().position());
-                  case ShardCommand.HandOver _ -> Optional.<Long>empty();
+                  case ShardCommand.HandOver _, ShardCommand.PromotionCommand _ ->
+                      Optional.<Long>empty();
                 },
             position -> onFound.accept(position.orElseGet(shard.state()::getPosition)));
   }

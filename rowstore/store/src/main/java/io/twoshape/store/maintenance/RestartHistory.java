@@ -47,10 +47,6 @@ final class RestartHistory {
     }
   }
 
-  boolean hasRestarted(int nodeId) {
-    return seriesByNode.containsKey(nodeId);
-  }
-
   boolean isInRestartLoop(int nodeId) {
     Series series = seriesByNode.get(nodeId);
     return series != null

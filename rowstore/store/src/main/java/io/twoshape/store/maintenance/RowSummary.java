@@ -16,7 +16,7 @@ public record RowSummary(List<Long> versionHistogram, boolean countsMatch, long 
    * Returns whether {@code other} has later rows in place of earlier ones. Unlike {@code
    * countsMatch}, this holds also if an outdated leader has logged wrong counts.
    */
-  boolean isSupersededBy(RowSummary other) {
+  public boolean isSupersededBy(RowSummary other) {
     List<Integer> signs =
         IntStream.range(0, versionHistogram.size())
             .mapToObj(

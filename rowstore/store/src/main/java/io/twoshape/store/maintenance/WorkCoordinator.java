@@ -101,9 +101,9 @@ public final class WorkCoordinator {
     }
   }
 
-  /** A change of leader restarts the verification, so a node in a restart loop must not lead. */
-  public boolean defersTransferTo(int nodeId) {
-    return verification != null && worker.getCoverage().getRestarts().hasRestarted(nodeId);
+  /** Returns whether a verification is progressing, which a change of leader would restart. */
+  public boolean isVerifying() {
+    return verification != null && throttleReason.isEmpty();
   }
 
   public ShardStatus.Work getStatus() {

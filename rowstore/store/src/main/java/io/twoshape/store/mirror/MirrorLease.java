@@ -18,6 +18,9 @@ public final class MirrorLease {
   /** Longer than a stall of overloaded clients, which must not look like an idle cluster. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A cutover may wait for a transfer, because an interim leader is overloaded. */
+  private static final Duration REBALANCE_HOLD_MAX = Duration.ofSeconds(30);
+
   private static final int REPORT_COUNT_MAX = 4096;
 
   private final EventLoop loop;
@@ -27,6 +30,7 @@ public final class MirrorLease {
   private boolean polled;
   private int latencyMaxMillis;
   private long lastRequestNanos;
+  private long firstPollNanos;
 
   public MirrorLease(EventLoop loop, Network network) {
     this.loop = loop;
@@ -37,6 +41,13 @@ public final class MirrorLease {
   /** Returns the latency limit while clients should mirror, and otherwise 0. */
   public int getLatencyMaxMillis() {
     return latencyMaxMillis;
+  }
+
+  /**
+   * Returns whether a cutover is about to seal, whose gates each leadership transfer would close.
+   */
+  public boolean holdsRebalance() {
+    return polled && !loop.hasElapsed(REBALANCE_HOLD_MAX, firstPollNanos);
   }
 
   public void recordRequest(long arrivalNanos) {
@@ -54,6 +65,9 @@ public final class MirrorLease {
   }
 
   public void onPoll(int senderId, MirrorMessage.Poll poll) {
+    if (!polled) {
+      firstPollNanos = loop.nanoTime();
+    }
     polled = true;
     latencyMaxMillis = poll.latencyMaxMillis();
     expiry.cancel();

@@ -43,6 +43,10 @@ public sealed interface MirrorMessage {
   @Tag(4)
   record Reply(Ticket ticket, Result result) implements MirrorMessage {}
 
+  /** Asks the leader of {@code shard} to keep it, because the sender is running its JIT warm-up. */
+  @Tag(5)
+  record DeferTransfer(int shard) implements MirrorMessage {}
+
   /** What a reply repeats of its request, so that the leader keeps no record of it. */
   record Ticket(int shard, long sentNanos, int bytes) {}
 }

@@ -113,6 +113,7 @@ final class InboundCopy {
   private boolean isNewer(ShardImage image) {
     return log.isOpen()
         && !log.isPrimary()
+        && !log.isSuspended()
         && image.position() > log.getPosition()
         && image.incarnations().get(shard.getSite()) <= shard.group().getIncarnation()
         && image.epoch().primarySite() != shard.getSite();

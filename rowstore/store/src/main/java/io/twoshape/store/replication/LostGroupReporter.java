@@ -43,6 +43,9 @@ public final class LostGroupReporter {
   }
 
   public void checkReplica(ShardContext shard, boolean leading) {
+    if (shard.isSuspended()) {
+      return;
+    }
     Request pending = requestsByShard.get(shard.index());
     if (pending != null && pending.unusedPermit != null) {
       onPermit(shard, pending.unusedPermit);
@@ -51,7 +54,7 @@ public final class LostGroupReporter {
     if (shard.group().isGroupLost()
         || shard.group().awaitsReplacedVoter()
         || isDetachedWithPurgedColumn(shard)
-        || (leading && shard.hasMissedCutover())) {
+        || (leading && shard.getEpochGap().hasMissedCutover())) {
       Request request =
           requestsByShard.computeIfAbsent(
               shard.index(), _ -> new Request(loop.getRandom().nextLong()));

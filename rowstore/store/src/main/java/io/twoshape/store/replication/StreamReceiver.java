@@ -1,6 +1,7 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.FileTransfer;
@@ -8,6 +9,7 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StatusReporter;
 import io.twoshape.store.storage.ChangeId;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the primary's changes, in order, through the standby shard's own Raft group. */
@@ -22,6 +24,8 @@ public final class StreamReceiver implements StreamEnd {
   private int peerId;
   private long round;
   private long echoedToken;
+  private boolean primaryHeard;
+  private long lastBatchNanos;
 
   public StreamReceiver(
       ShardContext shard,
@@ -54,6 +58,8 @@ public final class StreamReceiver implements StreamEnd {
       return;
     }
     peerId = senderId;
+    primaryHeard = true;
+    lastBatchNanos = loop.nanoTime();
     round = batch.round();
     acceptToken(batch.ackToken());
     long duplicateCount = log.getPosition() + 1 - batch.firstPosition();
@@ -77,6 +83,13 @@ public final class StreamReceiver implements StreamEnd {
   /** Returns whether an uncommitted copy will replace the state, its epoch included. */
   public boolean isCopyProposed() {
     return copy.isProposed();
+  }
+
+  /** See {@link ShardCopy#contactAgeMillis}. */
+  public long computeContactAgeMillis() {
+    return primaryHeard
+        ? TimeUnit.NANOSECONDS.toMillis(loop.computeElapsedNanos(lastBatchNanos))
+        : ShardCopy.AGE_UNKNOWN;
   }
 
   /** Tells the primary the committed position. */

@@ -11,8 +11,6 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StoreSettings;
-import io.twoshape.store.state.SkippedPurges;
-import io.twoshape.store.state.VersionFloors;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,7 +67,10 @@ public final class RequestGate {
   }
 
   public void handleCall(ServerCall call) {
-    if (call.request().operation() instanceof Operation.Write write) {
+    if (log.isSuspended()) {
+      // Not even a retry is answered: the promotion may have lost its first attempt.
+      refuseSuspended(call);
+    } else if (call.request().operation() instanceof Operation.Write write) {
       handleWrite(call, write);
     } else {
       handleRead(call);
@@ -196,6 +197,10 @@ public final class RequestGate {
    * answered.
    */
   private boolean checkEpoch(ServerCall call, Epoch epoch) {
+    if (log.isSuspended()) {
+      refuseSuspended(call);
+      return false;
+    }
     ErrorCode retryCode = findRetryCode(call, epoch);
     if (retryCode == null) {
       return true;
@@ -229,14 +234,19 @@ public final class RequestGate {
     if (epoch.primarySite() != shard.getSite()) {
       return ErrorCode.NOT_PRIMARY;
     }
-    // A restarted site's own disks do not prove that it is still the primary.
-    return epochs.getAnnouncedEpoch().number() == 0
-            || shard.hasMissedCutover()
-            || shard.hasMissedContract()
-            || VersionFloors.hasRaisedFloor(epochs.getAnnouncedEpoch(), epoch)
-            || !SkippedPurges.listTables(shard.state(), epochs.getAnnouncedEpoch()).isEmpty()
+    return !shard.isConfirmed() || shard.getEpochGap().blocksRequests(epoch)
         ? ErrorCode.EPOCH_AHEAD
         : null;
+  }
+
+  /** A request that carries a later epoch may be early for the promotion that opens the shard. */
+  private void refuseSuspended(ServerCall call) {
+    if (shard.state().getPromotion().isPrepared()
+        && call.request().epoch() > shard.state().getCommittedEpoch().number()) {
+      deferCall(call);
+    } else {
+      refuseAttempt(call, ErrorCode.NOT_PRIMARY);
+    }
   }
 
   private void deferCall(ServerCall call) {

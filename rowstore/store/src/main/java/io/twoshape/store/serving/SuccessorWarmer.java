@@ -32,6 +32,8 @@ public final class SuccessorWarmer {
   private final Network network;
   private int successorId = NodeInfo.NO_NODE;
   private boolean warm;
+  private int deferredNodeId = NodeInfo.NO_NODE;
+  private long deferralNanos;
   private long lastRequestNanos;
   private int periodCount;
   private long periodStartNanos;
@@ -48,15 +50,29 @@ public final class SuccessorWarmer {
 
   /** Returns whether leadership may move to {@code nodeId}. An idle shard needs no warming. */
   public boolean isReady(int nodeId) {
+    if (isDeferred(nodeId)) {
+      return false;
+    }
     return nodeId == shard.getNodeId()
         || (nodeId == successorId && warm)
         || loop.hasElapsed(PERIOD, lastRequestNanos);
+  }
+
+  /** Keeps leadership from {@code nodeId} for one period, which that node renews. */
+  public void deferTransferTo(int nodeId) {
+    deferredNodeId = nodeId;
+    deferralNanos = loop.nanoTime();
+  }
+
+  private boolean isDeferred(int nodeId) {
+    return nodeId == deferredNodeId && !loop.hasElapsed(PERIOD, deferralNanos);
   }
 
   /** Starts to warm {@code preferredId} once it has caught up, and judges each period. */
   public void updateSuccessor(int preferredId) {
     boolean eligible =
         preferredId != shard.getNodeId()
+            && !isDeferred(preferredId)
             && shard.group().getStatus().healthyMembers().contains(preferredId);
     if (!eligible || preferredId != successorId) {
       successorId = eligible ? preferredId : NodeInfo.NO_NODE;

@@ -10,6 +10,7 @@ import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.core.schema.Table;
 import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.store.state.Catalog;
 import io.twoshape.store.state.ShardState;
@@ -28,7 +29,11 @@ record Target(
 
   /** Throws {@link RefusalException} if the epoch does not allow the request's table and shape. */
   static Target resolve(ServerCall call, Catalog catalog, VersionFloors floors) {
-    ClientMessage.Request request = call.request();
+    return resolve(call.request(), catalog, floors);
+  }
+
+  static Target resolve(ClientMessage.Request request, Catalog catalog, VersionFloors floors) {
+    boolean isWrite = request.operation() instanceof Operation.Write;
     Table table = catalog.getEpoch().findTable(request.table());
     if (table == null) {
       throw new RefusalException(
@@ -36,12 +41,12 @@ record Target(
     }
     String shape = request.shape();
     if (shape == null || (shape.equals(Shape.DEFAULT_ALIAS) && !isKnownShape(table, shape))) {
-      if (call.isWrite()) {
+      if (isWrite) {
         throw new RefusalException(ErrorCode.BAD_REQUEST, "shape is required for a write");
       }
       shape = table.getDefaultReadShape().name();
     }
-    List<Shape> allowed = call.isWrite() ? table.getWritableShapes() : table.getServedShapes();
+    List<Shape> allowed = isWrite ? table.getWritableShapes() : table.getServedShapes();
     for (Shape candidate : allowed) {
       if (candidate.name().equals(shape)) {
         long definitionId = catalog.getDefinitionId(table, candidate);
@@ -69,7 +74,7 @@ record Target(
               .formatted(
                   shape,
                   table.name(),
-                  call.isWrite() ? "writable" : "readable",
+                  isWrite ? "writable" : "readable",
                   catalog.getEpoch().phase(),
                   alternatives));
     }

@@ -66,7 +66,23 @@ final class WriteHandler {
    */
   boolean replyIfDuplicate(ServerCall call, Operation.Write write) {
     return replyFromSession(call, write, write.session())
-        || (write.aliasSession() != null && replyFromSession(call, write, write.aliasSession()));
+        || (write.aliasSession() != null && replyFromSession(call, write, write.aliasSession()))
+        || replyIfSessionClosed(call, write);
+  }
+
+  /** The lost site may have applied the write, and may have answered another attempt of it. */
+  private boolean replyIfSessionClosed(ServerCall call, Operation.Write write) {
+    long closedThroughMillis = shard.state().getPromotion().closedThroughMillis();
+    boolean closed =
+        closedThroughMillis > 0 && write.session().createdMillis() <= closedThroughMillis;
+    if (closed) {
+      call.reply(
+          new Result.Refused(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "the request id is older than a promotion, and the lost site may have applied the write; this site has not",
+              closedThroughMillis));
+    }
+    return closed;
   }
 
   private boolean replyFromSession(ServerCall call, Operation.Write write, SessionId session) {

@@ -1,6 +1,7 @@
 package io.twoshape.store.shard;
 
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Promotions;
 
 /** The control log's epoch, as far as this node knows it. */
 public interface EpochSource {
@@ -10,6 +11,16 @@ public interface EpochSource {
    * epoch may be older or newer.
    */
   Epoch getAnnouncedEpoch();
+
+  /** Returns every committed promotion that this node has heard of, conflicting ones included. */
+  default Promotions getKnownPromotions() {
+    return getAnnouncedEpoch().promotions();
+  }
+
+  /** Returns false while the other site may have been promoted before this process started. */
+  default boolean isSiteConfirmed() {
+    return true;
+  }
 
   /** Asks the control nodes for a newer epoch. */
   void fetchEpoch();

@@ -9,6 +9,7 @@ import io.twoshape.store.state.Catalog;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.state.ShardState;
+import io.twoshape.store.state.SkippedPurges;
 import io.twoshape.store.state.Timelines;
 import io.twoshape.store.state.VersionFloors;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ public final class LeaderLog {
   private int unproposedBytes;
   private long trimThrough;
   private long lossFencePosition;
+  private boolean promotionCommandPending;
   private boolean open = true;
 
   public LeaderLog(
@@ -98,7 +100,12 @@ public final class LeaderLog {
 
   /** Returns whether this leader may assign positions to changes of its own. */
   public boolean isWritable() {
-    return isPrimary() && !getProposedEpoch().sealed();
+    return isPrimary() && !getProposedEpoch().sealed() && !isSuspended();
+  }
+
+  /** As {@link ShardContext#isSuspended}, and also while a step of a promotion is uncommitted. */
+  public boolean isSuspended() {
+    return promotionCommandPending || shard.isSuspended();
   }
 
   /** Returns whether this leader's term still lasts. */
@@ -154,6 +161,28 @@ public final class LeaderLog {
       propose(new ShardCommand.HandOver());
       setPendingEpoch(epoch.handOver());
     }
+  }
+
+  /** Returns the change that takes the shard from its proposed epoch to {@code latest}. */
+  public ShardChange.InstallEpoch createInstallation(Epoch latest) {
+    return new ShardChange.InstallEpoch(
+        catalogs.getCatalog(latest).computeDelta(getCatalog()),
+        SkippedPurges.listTables(state, latest),
+        SkippedPurges.hasUncheckedContract(state, latest));
+  }
+
+  /** Proposes {@code command}, unless another step of a promotion is uncommitted. */
+  public boolean tryProposePromotionCommand(ShardCommand.PromotionCommand command) {
+    if (promotionCommandPending) {
+      return false;
+    }
+    promotionCommandPending = true;
+    propose(command);
+    return true;
+  }
+
+  public void onPromotionCommandCommitted() {
+    promotionCommandPending = false;
   }
 
   /** Proposes a command that takes no position, after the changes appended so far. */

@@ -3,8 +3,6 @@ package io.twoshape.store.shard;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.schema.Migration.Stage;
-import io.twoshape.core.schema.Table;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.store.state.ShardState;
@@ -50,48 +48,30 @@ public record ShardContext(
     return state.getIncarnations().get(getSite().getOther());
   }
 
-  /**
-   * Returns whether the replica is the primary by its own state, and lacks the seal of a cutover
-   * that has been decided, or holds a handover that a recovery of the control log has dropped.
-   */
-  public boolean hasMissedCutover() {
-    Epoch latest = epochs.getAnnouncedEpoch();
-    return latest.primarySite() != getSite()
-        && isPrimaryIn(state.getCommittedEpoch())
-        && latest.number() >= state.getCommittedEpoch().number()
-        && latest.primarySince() != state.getCommittedEpoch().number() + 1;
+  /** Compares the committed epoch with the announced one. Call it again after either changes. */
+  public EpochGap getEpochGap() {
+    return new EpochGap(
+        state, epochs.getAnnouncedEpoch(), getSite(), isPrimaryIn(state.getCommittedEpoch()));
   }
 
   /**
-   * Returns whether the replica is the primary by its own state, and lacks the read flip of an
-   * attempt that has contracted. Its rows may then lack the new shape's values.
+   * Returns whether the replica has data, and knows of a promotion that its epoch lacks. Its rows
+   * may be the only copy of lost writes, so nothing replaces them.
    */
-  public boolean hasMissedContract() {
-    Epoch latest = epochs.getAnnouncedEpoch();
+  public boolean isFenced() {
     Epoch committed = state.getCommittedEpoch();
-    if (latest.number() <= committed.number() + 1 || !isPrimaryIn(committed)) {
-      return false;
-    }
-    for (Table table : committed.tables()) {
-      Table later = latest.findTable(table.name());
-      if (later != null && !hasValuesOf(table, later.finishMigration())) {
-        return true;
-      }
-    }
-    return false;
+    return committed.number() > 0
+        && !(committed.promotions().containsAll(epochs.getKnownPromotions())
+            && committed.promotions().containsAll(state.getPromotion().heard()));
   }
 
-  /** Returns whether the rows of {@code own} have the values of {@code later}'s source shape. */
-  private static boolean hasValuesOf(Table own, Table later) {
-    boolean flipped =
-        own.isOldShapeDisabled()
-            || (own.migration() != null && own.migration().stage() == Stage.FLIPPED);
-    Table finished = own.finishMigration();
-    if (later.retiredShapes().size() <= finished.retiredShapes().size()) {
-      return true;
-    }
-    Table contracted = flipped ? own.withStage(Stage.CONTRACTED).finishMigration() : finished;
-    return contracted.shape().equals(later.shape())
-        && later.shapeAttempt() <= contracted.shapeAttempt();
+  /** Returns whether a promotion keeps the shard from serving, streaming and logging changes. */
+  public boolean isSuspended() {
+    return state.getPromotion().isPrepared() || isFenced();
+  }
+
+  /** A restarted site's own disks do not prove that it is still the primary. */
+  public boolean isConfirmed() {
+    return epochs.getAnnouncedEpoch().number() > 0 && epochs.isSiteConfirmed();
   }
 }

@@ -4,6 +4,8 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
+import io.twoshape.core.driver.ShardCopy;
+import io.twoshape.core.epoch.Promotions;
 import java.util.List;
 
 /**
@@ -30,4 +32,31 @@ public sealed interface ShardCommand {
   /** Replaces a standby's rows with the copy staged at the image's position. */
   @Tag(3)
   record InstallCopy(ShardImage image) implements ShardCommand {}
+
+  /** A step of a promotion. Its leader proposes nothing else until it has committed. */
+  sealed interface PromotionCommand extends ShardCommand {}
+
+  /** Stops the shard for promotion {@code id}, makes that irrevocable, or cancels it. */
+  @Tag(20)
+  record SetPreparation(int id, ShardCopy.Preparation preparation) implements PromotionCommand {}
+
+  /** Records at a standby that its stream has ended by epoch {@code epochNumber}. */
+  @Tag(21)
+  record RecordDetach(long epochNumber) implements PromotionCommand {}
+
+  /**
+   * Installs a promotion's epoch as the first change in that promotion's range of positions.
+   *
+   * @param timeMillis see {@link PromotionState#closedThroughMillis}
+   */
+  @Tag(22)
+  record Promote(ShardChange.InstallEpoch install, long timeMillis) implements PromotionCommand {
+    public long computePosition() {
+      return Promotions.computeFirstVersion(install.delta().promotions().getLastId()) + 1;
+    }
+  }
+
+  /** Records promotions that the shard's epoch lacks, so that a restart does not forget them. */
+  @Tag(23)
+  record Fence(Promotions promotions) implements PromotionCommand {}
 }

@@ -22,7 +22,8 @@ public record ShardImage(
     @Since(2) VersionFloors versionFloors,
     @Since(2) LossState loss,
     @Since(3) Timelines timelines,
-    @Since(3) boolean purgeDue) {
+    @Since(3) boolean purgeDue,
+    @Since(4) PromotionState promotion) {
   /**
    * Also the version of {@link ShardCommand} and {@link ShardChange}. Each stored value carries its
    * version, because replicas exchange log entries that an earlier release wrote.
@@ -42,7 +43,8 @@ public record ShardImage(
           VersionFloors.NONE,
           LossState.NONE,
           Timelines.NONE,
-          false);
+          false,
+          PromotionState.NONE);
 
   /** Returns false if a restore from a backup has discarded the state {@code earlier}. */
   public boolean continuesFrom(ShardImage earlier) {

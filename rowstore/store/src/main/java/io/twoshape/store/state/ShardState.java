@@ -28,6 +28,7 @@ public final class ShardState {
   private boolean readable;
   private Timelines timelines;
   private boolean purgeDue;
+  private PromotionState promotion;
 
   public ShardState(ShardImage image, ShardStorage storage, Catalog.Cache catalogs) {
     this.storage = storage;
@@ -51,6 +52,7 @@ public final class ShardState {
     readable = storage.isReadable();
     timelines = image.timelines();
     purgeDue = image.purgeDue();
+    promotion = image.promotion();
   }
 
   /** See {@link ShardStorage#discardRowsIfRewriting}. */
@@ -79,7 +81,8 @@ public final class ShardState {
         versionFloors,
         loss,
         timelines,
-        purgeDue);
+        purgeDue,
+        promotion);
   }
 
   /** Applies the change at the next position. */
@@ -112,6 +115,25 @@ public final class ShardState {
   /** Enters the decision that follows the current seal, without taking a position. */
   public void handOver() {
     installEpoch(getCommittedEpoch().handOver());
+  }
+
+  public void applyPromotionCommand(ShardCommand.PromotionCommand command) {
+    switch (command) {
+      case ShardCommand.SetPreparation step ->
+          promotion = promotion.withAttempt(step.id(), step.preparation());
+      case ShardCommand.RecordDetach detach ->
+          promotion = promotion.withDetachEpoch(detach.epochNumber());
+      case ShardCommand.Fence fence -> promotion = promotion.addHeard(fence.promotions());
+      case ShardCommand.Promote promote -> {
+        promotion = promotion.finishPromotion(position, promote.timeMillis());
+        position = Math.max(position, promote.computePosition() - 1);
+        applyChange(promote.install());
+      }
+    }
+  }
+
+  public PromotionState getPromotion() {
+    return promotion;
   }
 
   public long getPosition() {

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * row shows a lower version, so one version never has two values, and no row has to be written.
  */
 public record VersionFloors(Map<Integer, Long> positionsByTable) {
-  static final VersionFloors NONE = new VersionFloors(Map.of());
+  public static final VersionFloors NONE = new VersionFloors(Map.of());
 
   public long getFloor(int tableId) {
     return positionsByTable.getOrDefault(tableId, 0L);

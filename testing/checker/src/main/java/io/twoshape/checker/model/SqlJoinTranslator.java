@@ -38,8 +38,10 @@ record SqlJoinTranslator(Translator delegate) implements Translator {
         plan.from(),
         plan.to(),
         plan.targetSite(),
+        plan.access(),
         List.copyOf(operations),
         plan.text(),
+        plan.tableCount(),
         plan.document());
   }
 

@@ -1,7 +1,7 @@
 package io.twoshape.checker.row;
 
 import io.twoshape.checker.model.TableModel;
-import io.twoshape.checker.report.Findings;
+import io.twoshape.checker.report.FindingCollector;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Violation;
 import io.twoshape.checker.timeline.Timeline;
@@ -17,10 +17,10 @@ public final class RowChecker {
       List.of(Promise.P1, Promise.P2, Promise.P4, Promise.P5, Promise.P6);
 
   private final Timeline timeline;
-  private final Findings findings;
+  private final FindingCollector findings;
   private final int searchStateCountMax;
 
-  public RowChecker(Timeline timeline, Findings findings, int searchStateCountMax) {
+  public RowChecker(Timeline timeline, FindingCollector findings, int searchStateCountMax) {
     this.timeline = timeline;
     this.findings = findings;
     this.searchStateCountMax = searchStateCountMax;

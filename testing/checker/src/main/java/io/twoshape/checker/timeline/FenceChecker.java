@@ -5,7 +5,7 @@ import io.twoshape.checker.format.EpochWrites;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.checker.model.TableModel;
-import io.twoshape.checker.report.Findings;
+import io.twoshape.checker.report.FindingCollector;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Violation;
 import io.twoshape.core.cluster.Site;
@@ -21,9 +21,9 @@ public final class FenceChecker {
   private static final List<Promise> FENCING = List.of(Promise.P3);
 
   private final Timeline timeline;
-  private final Findings findings;
+  private final FindingCollector findings;
 
-  public FenceChecker(Timeline timeline, Findings findings) {
+  public FenceChecker(Timeline timeline, FindingCollector findings) {
     this.timeline = timeline;
     this.findings = findings;
   }

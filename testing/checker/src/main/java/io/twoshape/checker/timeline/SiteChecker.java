@@ -2,7 +2,7 @@ package io.twoshape.checker.timeline;
 
 import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.history.Event;
-import io.twoshape.checker.report.Findings;
+import io.twoshape.checker.report.FindingCollector;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Violation;
 import io.twoshape.core.cluster.Site;
@@ -41,11 +41,11 @@ public final class SiteChecker {
   }
 
   private final Timeline timeline;
-  private final Findings findings;
+  private final FindingCollector findings;
   private final @Nullable Site firstSite;
   private final NavigableMap<Long, Cutover> cutoversBySentMicros = new TreeMap<>();
 
-  public SiteChecker(Timeline timeline, List<Event.Step> steps, Findings findings) {
+  public SiteChecker(Timeline timeline, List<Event.Step> steps, FindingCollector findings) {
     this.timeline = timeline;
     this.findings = findings;
     firstSite =

@@ -31,6 +31,11 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   }
 
   @Override
+  public int getNodeId() {
+    return host.getNodeId();
+  }
+
+  @Override
   public List<Integer> getStoredGroupIds() {
     return host.getStoredGroupIds();
   }

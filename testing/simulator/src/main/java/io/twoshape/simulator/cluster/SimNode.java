@@ -35,6 +35,7 @@ public final class SimNode {
   private boolean bootstrapMarker;
   private boolean trustDiskMarker;
   private boolean refusingDrops;
+  private boolean observed = true;
   private @Nullable StoreNode store;
   private @Nullable RaftHost raft;
   private @Nullable ControlNode control;
@@ -89,7 +90,7 @@ public final class SimNode {
           initialMap.nodes().stream().map(NodeInfo::id).toList(), () -> bootstrapMarker = false);
       host.startBootstrap();
     }
-    raft = new ObservedRaftHost(host, this, cluster.getObservers());
+    raft = new ObservedRaftHost(host, this, List.of(new NodeObservers(cluster.getObservers())));
     if (info.role() == NodeInfo.Role.STORE) {
       store =
           new StoreNode(
@@ -158,6 +159,15 @@ public final class SimNode {
     List.of(EventLoop.Pool.values()).forEach(process.getLoop()::releasePool);
   }
 
+  /** The invariants disregard a node that is not observed, such as one of a deposed site. */
+  public void setObserved(boolean observed) {
+    this.observed = observed;
+  }
+
+  public boolean isObserved() {
+    return observed;
+  }
+
   public boolean isBootstrapNode() {
     return initialMap.version() > 0;
   }
@@ -215,6 +225,10 @@ public final class SimNode {
     if (group.equals(Group.CONTROL)) {
       ControlNode running = findControl();
       return running == null ? null : running.getGroupStatus();
+    }
+    if (!group.isShard()) {
+      ControlNode running = group.site() == info.site() ? findControl() : null;
+      return running == null ? null : running.findDeciderStatus();
     }
     ShardContext replica = group.site() == info.site() ? findReplica(group.id()) : null;
     return replica == null ? null : replica.group().getStatus();

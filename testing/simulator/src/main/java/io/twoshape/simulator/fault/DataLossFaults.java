@@ -1,6 +1,7 @@
 package io.twoshape.simulator.fault;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimDisk;
@@ -68,7 +69,8 @@ final class DataLossFaults {
   boolean canDamage(SimNode node) {
     damagedNodes.removeIf(
         damaged ->
-            cluster.listGroups(damaged).stream().allMatch(group -> isRepaired(damaged, group)));
+            cluster.listGroups(damaged).stream().allMatch(group -> isRepaired(damaged, group))
+                && !owesDeciderRecovery(damaged));
     ClusterSettings settings = cluster.getSettings();
     int voterCount =
         node.getInfo().role() == NodeInfo.Role.CONTROL
@@ -79,6 +81,16 @@ final class DataLossFaults {
             .filter(other -> !other.equals(node) && cluster.listGroups(other).equals(groups))
             .count()
         < (voterCount - 1) / 2;
+  }
+
+  /** A control node at the target of a delegated seal is a voter of its decider too. */
+  private boolean owesDeciderRecovery(SimNode node) {
+    ControlNode control = node.findControl();
+    Group decider = Group.createDecider(node.getInfo().site());
+    return control != null
+        && control.isSealDelegated()
+        && control.getEpoch().primarySite() != decider.site()
+        && !isCaughtUp(node.findStatus(decider), decider);
   }
 
   private boolean isRepaired(SimNode node, Group group) {

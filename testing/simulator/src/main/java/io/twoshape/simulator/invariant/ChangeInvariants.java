@@ -12,6 +12,7 @@ import io.twoshape.simulator.cluster.ReplicaObserver;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardCommand;
+import io.twoshape.store.state.ShardState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,7 +20,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +38,7 @@ public final class ChangeInvariants implements ReplicaObserver {
   private record RequestId(SessionId session, long sequence) {}
 
   private static final class ShardHistory {
-    final List<byte[]> encodedChanges = new ArrayList<>();
+    final NavigableMap<Long, byte[]> encodedChanges = new TreeMap<>();
     final List<ShardChange> changes = new ArrayList<>();
     final Set<RequestId> requestIds = new HashSet<>();
     Epoch epoch = Epoch.INITIAL;
@@ -42,12 +46,16 @@ public final class ChangeInvariants implements ReplicaObserver {
 
     ShardHistory copy() {
       ShardHistory copy = new ShardHistory();
-      copy.encodedChanges.addAll(encodedChanges);
+      copy.encodedChanges.putAll(encodedChanges);
       copy.changes.addAll(changes);
       copy.requestIds.addAll(requestIds);
       copy.epoch = epoch;
       copy.lastCopyPosition = lastCopyPosition;
       return copy;
+    }
+
+    long getPosition() {
+      return encodedChanges.isEmpty() ? 0 : encodedChanges.lastKey();
     }
   }
 
@@ -73,14 +81,16 @@ public final class ChangeInvariants implements ReplicaObserver {
     uncheckedSite = site;
   }
 
-  /** Returns the committed changes of {@code shard}. The first has position 1. */
+  /**
+   * Returns the committed changes of {@code shard}. Until a promotion, the first has position 1.
+   */
   public List<ShardChange> getChanges(int shard) {
     return Collections.unmodifiableList(getHistory(shard).changes);
   }
 
   @Override
   public void onApplied(SimNode node, Group group, long index, byte[] command) {
-    if (group.equals(Group.CONTROL) || group.site() == uncheckedSite) {
+    if (!group.isShard() || group.site() == uncheckedSite) {
       return;
     }
     ShardHistory history = getHistory(group.id());
@@ -97,8 +107,39 @@ public final class ChangeInvariants implements ReplicaObserver {
             history.lastCopyPosition == 0 ? "store: first site copy" : "store: repeated site copy");
         history.lastCopyPosition = install.image().position();
       }
+      case ShardCommand.Promote promote -> {
+        ShardState state = Objects.requireNonNull(node.findReplica(group.id())).state();
+        if (state.getCommittedEpoch().number() > history.epoch.number()) {
+          abandonLostChanges(group, history, state, promote);
+        }
+      }
       default -> {}
     }
+  }
+
+  private void abandonLostChanges(
+      Group group, ShardHistory history, ShardState state, ShardCommand.Promote promote) {
+    Invariant.UNIQUE_VERSION.require(
+        state.getPosition() > history.getPosition(),
+        () ->
+            "%s is promoted at position %d, which the lost site has used"
+                .formatted(group, state.getPosition()));
+    history.encodedChanges.tailMap(state.getPromotion().endPositions().getLast(), false).clear();
+    List<ShardChange> lost =
+        history.changes.subList(history.encodedChanges.size(), history.changes.size());
+    for (ShardChange change : lost) {
+      // The survivor cannot recognize a request that a fast clock has dated after the promotion.
+      if (change instanceof ShardChange.Write write
+          && write.deduplicationEntry().session().createdMillis() > promote.timeMillis()) {
+        history.requestIds.remove(
+            new RequestId(
+                write.deduplicationEntry().session(), write.deduplicationEntry().sequence()));
+      }
+    }
+    lost.clear();
+    history.encodedChanges.put(state.getPosition(), ShardChange.CODEC.encode(promote.install()));
+    history.changes.add(promote.install());
+    history.epoch = state.getCommittedEpoch();
   }
 
   private void checkPosition(
@@ -107,14 +148,13 @@ public final class ChangeInvariants implements ReplicaObserver {
         () ->
             "applies position %d of %s: %s"
                 .formatted(position, group, ShardChange.CODEC.decode(encoded)));
-    if (position == history.changes.size() + 1L) {
-      history.encodedChanges.add(encoded);
+    if (position == history.getPosition() + 1) {
+      history.encodedChanges.put(position, encoded);
       history.changes.add(ShardChange.CODEC.decode(encoded));
       checkNewChange(group, history, () -> "position " + position + " of " + group);
     }
     Invariant.IDENTICAL_STREAMS.require(
-        position <= history.changes.size()
-            && Arrays.equals(history.encodedChanges.get((int) position - 1), encoded),
+        Arrays.equals(history.encodedChanges.get(position), encoded),
         () -> "%s applies a different change at position %d".formatted(group, position));
   }
 
@@ -155,7 +195,7 @@ public final class ChangeInvariants implements ReplicaObserver {
 
   /** Returns the contract or discard behind a purge, which a detach may have followed. */
   private Epoch findRetiringEpoch(Epoch purging) {
-    Epoch previous = epochs.getEpoch(purging.number() - 1);
+    Epoch previous = epochs.getPrevious(purging);
     return Transitions.isPurging(previous) ? findRetiringEpoch(previous) : purging;
   }
 

@@ -2,14 +2,19 @@ package io.twoshape.simulator.invariant;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.ReplicaObserver;
 import io.twoshape.simulator.cluster.SimNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,23 +22,39 @@ import java.util.stream.Stream;
 /** Follows the epochs that the control log and each shard have committed. */
 public final class EpochInvariants implements ReplicaObserver {
   private final int shardCount;
-  private final List<Epoch> epochs = new ArrayList<>(List.of(Epoch.INITIAL));
+  private final NavigableMap<Long, Epoch> epochs = new TreeMap<>(Map.of(0L, Epoch.INITIAL));
   private final Map<Group, Epoch> shardEpochs = new HashMap<>();
   private final List<Consumer<Epoch>> commitListeners = new ArrayList<>();
   private final List<Consumer<Epoch>> activationListeners = new ArrayList<>();
+  private final Set<Long> delegatedSealNumbers = new HashSet<>();
+  private Epoch lastPromotion = Epoch.INITIAL;
   private long activeNumber;
 
   public EpochInvariants(int shardCount) {
     this.shardCount = shardCount;
   }
 
-  /** Returns the newest epoch in the control log. */
+  /** Returns the newest epoch that the control log, a decider or a refusal has committed. */
   public Epoch getLatest() {
-    return epochs.getLast();
+    return epochs.lastEntry().getValue();
   }
 
   public Epoch getEpoch(long number) {
-    return epochs.get(Math.toIntExact(number));
+    return Objects.requireNonNull(epochs.get(number));
+  }
+
+  /** Returns the epoch before {@code epoch}, whose number is far lower if that is a promotion. */
+  public Epoch getPrevious(Epoch epoch) {
+    return epochs.lowerEntry(epoch.number()).getValue();
+  }
+
+  /** Forgets the lost site, and the epochs after {@code base}. {@code promoted} commits next. */
+  public void beginPromotion(Epoch base, Epoch promoted) {
+    requireCommitted("a promotion", base);
+    epochs.tailMap(base.number(), false).clear();
+    activeNumber = Math.min(activeNumber, base.number());
+    shardEpochs.keySet().removeIf(shard -> shard.site() != promoted.primarySite());
+    lastPromotion = promoted;
   }
 
   /** Returns the newest epoch that any replica of {@code shard} has applied. */
@@ -58,11 +79,22 @@ public final class EpochInvariants implements ReplicaObserver {
   @Override
   public void onApplied(SimNode node, Group group, long index, byte[] command) {
     if (group.equals(Group.CONTROL)) {
-      onControlEpoch(node, Objects.requireNonNull(node.findControl()).getEpoch());
+      ControlNode control = Objects.requireNonNull(node.findControl());
+      if (control.isSealDelegated()) {
+        delegatedSealNumbers.add(control.getEpoch().number());
+      }
+      onControlEpoch(node, control.getEpoch());
+      return;
+    }
+    if (!group.isShard()) {
+      onControlEpoch(node, Objects.requireNonNull(node.findControl()).getDeciderEpoch());
       return;
     }
     Epoch epoch = Objects.requireNonNull(node.findReplica(group.id())).state().getCommittedEpoch();
     if (epoch.number() > getShardEpoch(group).number()) {
+      if (isRefusal(group, epoch)) {
+        onControlEpoch(node, epoch);
+      }
       requireCommitted(node, epoch);
       shardEpochs.put(group, epoch);
       Invariant.SINGLE_WRITABLE_SITE.require(
@@ -74,35 +106,50 @@ public final class EpochInvariants implements ReplicaObserver {
     }
   }
 
+  /** Returns whether a source shard goes from the epoch before a delegated seal to its abort. */
+  private boolean isRefusal(Group shard, Epoch epoch) {
+    return delegatedSealNumbers.contains(epoch.number() - 1)
+        && getShardEpoch(shard).number() == epoch.number() - 2
+        && epoch.primarySite() == shard.site()
+        && epoch.primarySince() < epoch.number();
+  }
+
   private void onControlEpoch(SimNode node, Epoch epoch) {
-    if (epoch.number() == epochs.size()) {
-      epochs.add(epoch);
+    if (!epoch.promotions().containsAll(lastPromotion.promotions())) {
+      // A surviving log may hold entries that the promotion has abandoned.
+      return;
+    }
+    if (epoch.number() == Math.max(epochs.lastKey() + 1, lastPromotion.number())) {
+      epochs.put(epoch.number(), epoch);
       commitListeners.forEach(listener -> listener.accept(epoch));
     }
     requireCommitted(node, epoch);
   }
 
-  private void requireCommitted(SimNode node, Epoch epoch) {
+  private void requireCommitted(Object source, Epoch epoch) {
     Invariant.UNIQUE_EPOCH.require(
-        epoch.number() < epochs.size() && getEpoch(epoch.number()).equals(epoch),
+        epoch.equals(epochs.get(epoch.number())),
         () ->
-            node
+            source
                 + " applies "
                 + epoch.summarize()
                 + ", which is not the control log's first of that number");
   }
 
   private boolean hasWritableShard(Site site) {
-    return listShardEpochs(site).anyMatch(epoch -> epoch.primarySite() == site && !epoch.sealed());
+    return listShardEpochs(site)
+        .anyMatch(epoch -> epoch.number() > 0 && epoch.primarySite() == site && !epoch.sealed());
   }
 
   private void announceActivations() {
     while (activeNumber < getLatest().number()) {
-      Epoch next = getEpoch(activeNumber + 1);
-      if (listShardEpochs(next.primarySite()).anyMatch(epoch -> epoch.number() < next.number())) {
+      Epoch next = epochs.higherEntry(activeNumber).getValue();
+      Epoch required = next.number() < lastPromotion.number() ? lastPromotion : next;
+      if (listShardEpochs(required.primarySite())
+          .anyMatch(epoch -> epoch.number() < required.number())) {
         return;
       }
-      activeNumber++;
+      activeNumber = next.number();
       activationListeners.forEach(listener -> listener.accept(next));
     }
   }

@@ -22,6 +22,8 @@ public enum Invariant {
   FENCED_CHANGE,
   /** A client request takes at most one position. */
   APPLIED_ONCE,
+  /** A promoted shard continues above every position that the lost site has used. */
+  UNIQUE_VERSION,
   /** No shard purges before every primary shard has the epoch that retires the shape. */
   PURGE_AFTER_ACTIVE,
   /** Verification finds no mismatch. */

@@ -55,6 +55,11 @@ public final class RaftInvariants implements ReplicaObserver {
     return () -> histories.putAll(saved);
   }
 
+  /** Forgets the control log's entries after {@code index}, which a promotion may replace. */
+  public void truncateControlLog(long index) {
+    getHistory(Group.CONTROL, 0).commands.tailMap(index, false).clear();
+  }
+
   @Override
   public void onApplied(SimNode node, Group group, long index, byte[] command) {
     GroupHistory history = getHistory(group, Objects.requireNonNull(node.findStatus(group)).term());

@@ -49,7 +49,9 @@ public final class VoterInvariants implements ReplicaObserver {
         atSource || hasVotersAt(control, source.getOther()),
         () -> "a seal commits while the control voters move: " + control.getGroupStatus());
     coverage.count(
-        "switch: voters at the " + (atSource ? DecisionSite.SOURCE : DecisionSite.TARGET));
+        control.isSealDelegated()
+            ? "switch: delegated"
+            : "switch: voters at the " + (atSource ? DecisionSite.SOURCE : DecisionSite.TARGET));
   }
 
   private static boolean hasVotersAt(ControlNode control, Site site) {

@@ -4,31 +4,36 @@ import io.twoshape.checker.CheckOptions;
 import io.twoshape.checker.HistoryChecker;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.HistoryHeader;
+import io.twoshape.checker.history.LostBranch;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Migration;
+import io.twoshape.orchestrator.promotion.PromotionPlan;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.invariant.EpochInvariants;
 import io.twoshape.simulator.invariant.Invariant;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The events of one simulation, for the history checker. */
 public final class RecordedHistory {
   private final List<String> plans;
-  private final List<String> attemptedPlans = new ArrayList<>();
+  private final NavigableMap<Long, Epoch> attemptEpochs = new TreeMap<>();
   private final SimWorld world;
   private final List<Event> events = new ArrayList<>();
-  private final Queue<Long> commitTimesMicros = new ArrayDeque<>();
-  private int startedPlanCount;
+  private final NavigableMap<Long, Long> commitMicrosByEpoch = new TreeMap<>();
+  private final List<LostBranch> lostBranches = new ArrayList<>();
+  private final EpochInvariants epochs;
   private CheckOptions options = CheckOptions.DEFAULT.withPauseLimit(Duration.ofDays(1));
   private int auditCount;
 
@@ -36,8 +41,9 @@ public final class RecordedHistory {
   public RecordedHistory(SimWorld world, EpochInvariants epochs, List<String> plans) {
     this.plans = plans;
     this.world = world;
-    epochs.addCommitListener(_ -> commitTimesMicros.add(getTimeMicros()));
-    epochs.addActivationListener(epoch -> recordStep(epochs.getEpoch(epoch.number() - 1), epoch));
+    this.epochs = epochs;
+    epochs.addCommitListener(epoch -> commitMicrosByEpoch.put(epoch.number(), getTimeMicros()));
+    epochs.addActivationListener(epoch -> recordStep(epochs.getPrevious(epoch), epoch));
   }
 
   public List<Event> getEvents() {
@@ -49,13 +55,60 @@ public final class RecordedHistory {
     options = CheckOptions.DEFAULT;
   }
 
+  /**
+   * Call it before {@link EpochInvariants#beginPromotion} forgets the epochs after {@code
+   * baseNumber}.
+   */
+  public void abandonEpochs(long baseNumber) {
+    for (long number : List.copyOf(commitMicrosByEpoch.tailMap(baseNumber, false).keySet())) {
+      Epoch pending = epochs.getEpoch(number);
+      recordStep(epochs.getPrevious(pending), pending);
+    }
+    attemptEpochs.tailMap(baseNumber, false).clear();
+  }
+
+  /**
+   * Permits the losses that {@code plan} names, of the writes that were sent until now. Returns the
+   * number of those that were acknowledged.
+   */
+  public int recordLosses(PromotionPlan plan) {
+    int shardCount = plan.shards().size();
+    lostBranches.add(
+        new LostBranch(
+            plan.promoted().primarySite().getOther(),
+            plan.base().number(),
+            plan.promoted(),
+            plan.shards().stream()
+                .map(
+                    shard ->
+                        new LostBranch.SurvivingShard(
+                            shard.copy().epoch(),
+                            shard.copy().position(),
+                            shard.loss() != PromotionPlan.Loss.NONE))
+                .toList(),
+            key -> ShardMap.computeShard(key, shardCount),
+            getTimeMicros()));
+    return lostBranches.getLast().listLostWrites(events).size();
+  }
+
   public void requireValid() {
+    List<Event> surviving = events;
+    for (LostBranch branch : lostBranches) {
+      surviving = branch.removeFrom(surviving);
+    }
+    Stream<String> attemptedPlans =
+        attemptEpochs.values().stream()
+            .map(epoch -> Objects.requireNonNull(epoch.tables().getFirst().migration()).planText());
+    int startedPlanCount =
+        attemptEpochs.isEmpty()
+            ? 0
+            : Shipments.countContractedPlans(attemptEpochs.lastEntry().getValue()) + 1;
     // Clients also name the shapes of plans that never started.
     Stream<String> unstartedPlans = plans.stream().skip(startedPlanCount);
     HistoryHeader header =
         new HistoryHeader(
-            Shipments.SCHEMA, Stream.concat(attemptedPlans.stream(), unstartedPlans).toList(), 0);
-    CheckReport report = HistoryChecker.checkEvents(header, events, options);
+            Shipments.SCHEMA, Stream.concat(attemptedPlans, unstartedPlans).toList(), 0);
+    CheckReport report = HistoryChecker.checkEvents(header, surviving, options);
     Invariant.VALID_HISTORY.require(
         report.isPassed(), () -> report.violations() + " " + report.undecidedReasons());
   }
@@ -98,18 +151,17 @@ public final class RecordedHistory {
     }
     Migration migration = after.tables().getFirst().migration();
     if (migration != null && migration.attempt() == after.number()) {
-      attemptedPlans.add(migration.planText());
-      startedPlanCount = Shipments.countContractedPlans(after) + 1;
+      attemptEpochs.put(after.number(), after);
       kind = Transitions.isMigrating(before) ? Event.Step.Kind.AMEND : kind;
     }
     events.add(
         new Event.Step(
             kind,
-            commitTimesMicros.remove(),
+            Objects.requireNonNull(commitMicrosByEpoch.remove(after.number())),
             getTimeMicros(),
             before.sealed() || after.sealed(),
             before.summarize(),
             after.summarize(),
-            attemptedPlans.size()));
+            attemptEpochs.size()));
   }
 }

@@ -2,6 +2,7 @@ package io.twoshape.testkit.measure;
 
 import io.twoshape.core.row.ErrorCode;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -22,6 +23,9 @@ public record LoadMeasurements(
     LatencySeries sendDelays,
     SlowestRequests slowestReads,
     SlowestRequests slowestWrites,
+    Map<Integer, SlowestRequests> slowestWritesByClient,
+    Map<Integer, SlowestRequests> slowestWritesByShard,
+    Map<Integer, Long> overLimitWriteCountsByClient,
     SlowWrites slowWrites,
     Map<ErrorCode, Long> readRefusals,
     Map<ErrorCode, Long> writeRefusals,
@@ -31,6 +35,9 @@ public record LoadMeasurements(
     Map<String, Long> retries) {
   public static final String APPLIED = "APPLIED";
 
+  /** Slots of 10 ms for each of hundreds of clients would take hundreds of megabytes. */
+  private static final int CLIENT_SLOT_MICROS = 100_000;
+
   public static LoadMeasurements createEmpty() {
     return new LoadMeasurements(
         new LatencySeries(),
@@ -38,6 +45,9 @@ public record LoadMeasurements(
         new LatencySeries(),
         new SlowestRequests(),
         new SlowestRequests(),
+        new HashMap<>(),
+        new HashMap<>(),
+        new HashMap<>(),
         new SlowWrites(),
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
@@ -47,12 +57,29 @@ public record LoadMeasurements(
         new TreeMap<>());
   }
 
+  public SlowestRequests getSlowestWrites(int clientIndex) {
+    return slowestWritesByClient.computeIfAbsent(
+        clientIndex, _ -> new SlowestRequests(CLIENT_SLOT_MICROS, new int[0]));
+  }
+
+  /** These hold only the writes that took {@link SlowWrites#LATENCY_MICROS_MIN} or longer. */
+  public SlowestRequests getSlowestShardWrites(int shard) {
+    return slowestWritesByShard.computeIfAbsent(
+        shard, _ -> new SlowestRequests(CLIENT_SLOT_MICROS, new int[0]));
+  }
+
   public void addAll(LoadMeasurements other) {
     reads.addAll(other.reads);
     writes.addAll(other.writes);
     sendDelays.addAll(other.sendDelays);
     slowestReads.addAll(other.slowestReads);
     slowestWrites.addAll(other.slowestWrites);
+    other.slowestWritesByClient.forEach(
+        (clientIndex, writes) -> getSlowestWrites(clientIndex).addAll(writes));
+    other.slowestWritesByShard.forEach(
+        (shard, writes) -> getSlowestShardWrites(shard).addAll(writes));
+    other.overLimitWriteCountsByClient.forEach(
+        (clientIndex, count) -> overLimitWriteCountsByClient.merge(clientIndex, count, Long::sum));
     other.slowWrites.listWrites().forEach(slowWrites::addWrite);
     other.readRefusals.forEach((code, count) -> readRefusals.merge(code, count, Long::sum));
     other.writeRefusals.forEach((code, count) -> writeRefusals.merge(code, count, Long::sum));

@@ -129,7 +129,7 @@ public final class ResourceMonitor {
     return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
   }
 
-  private static List<String> readLines(Path file) {
+  static List<String> readLines(Path file) {
     try {
       return Files.readAllLines(file);
     } catch (IOException _) {

@@ -26,6 +26,7 @@ public record RunLog(
     List<FaultRecord> faults,
     List<String> faultWarnings,
     List<StatusSample> statusSamples,
+    List<ShardTimeline.Span> spans,
     List<NodeResources> nodes,
     long lostRaceCount,
     long heldByLagCount,
@@ -75,6 +76,7 @@ public record RunLog(
    * @param endEpoch the epoch after it
    * @param gateWaitMs the time from the command until its gates opened
    * @param interval the cutover's window, which covers all its attempts
+   * @param commandInterval from the command to its result, in which the checker judges pauses
    */
   public record CutoverRecord(
       Site targetSite,
@@ -82,7 +84,8 @@ public record RunLog(
       long startEpoch,
       long endEpoch,
       double gateWaitMs,
-      Interval interval) {}
+      Interval interval,
+      Interval commandInterval) {}
 
   /**
    * One injected fault.

@@ -1,9 +1,11 @@
 package io.twoshape.testkit.measure;
 
+import com.google.common.base.Throwables;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.api.StatusSummary;
+import io.twoshape.server.ClusterException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -19,8 +21,10 @@ public final class RunRecorder {
   private final List<String> faultWarnings = new ArrayList<>();
   private final List<RunLog.StatusSample> statusSamples = new ArrayList<>();
   private final LongSummaryStatistics heldByLagCounts = new LongSummaryStatistics();
+  private final ShardTimeline shardTimeline = new ShardTimeline();
   private List<RunLog.NodeResources> nodes = List.of();
   private List<HistoryEntry> controlHistory = List.of();
+  private MachineSeries machineSeries = MachineSeries.createEmpty();
   private long lostRaceCount;
   private String failure = "";
 
@@ -99,12 +103,45 @@ public final class RunRecorder {
     heldByLagCounts.accept(status.switches().heldByLagCount());
   }
 
+  public synchronized void addShardStatuses(Status status) {
+    shardTimeline.addStatus(status, measureElapsedSeconds());
+  }
+
   public synchronized void setNodeResources(List<RunLog.NodeResources> resources) {
     nodes = resources;
   }
 
+  public synchronized void setMachineSeries(MachineSeries series) {
+    machineSeries = series;
+  }
+
+  public synchronized MachineSeries getMachineSeries() {
+    return machineSeries;
+  }
+
+  /** Returns the first recorded failure, or an empty string. */
+  public synchronized String getFailure() {
+    return failure;
+  }
+
+  /**
+   * Returns whether {@code stage} completed. If it throws, the failure is recorded, so that the
+   * history up to it is still checked and reported.
+   */
+  public boolean runOrRecordFailure(Runnable stage) {
+    try {
+      stage.run();
+      return true;
+    } catch (ClusterException e) {
+      recordFailure(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      recordFailure(Throwables.getStackTraceAsString(e));
+    }
+    return false;
+  }
+
   /** Records why the run ended early, unless an earlier failure is recorded. */
-  public synchronized void recordFailure(String reason) {
+  private synchronized void recordFailure(String reason) {
     reportMessage("failed: " + reason);
     failure = failure.isEmpty() ? reason : failure;
   }
@@ -127,6 +164,7 @@ public final class RunRecorder {
         List.copyOf(faults),
         List.copyOf(faultWarnings),
         List.copyOf(statusSamples),
+        shardTimeline.listSpans(),
         nodes,
         lostRaceCount,
         statusSamples.isEmpty() ? 0 : heldByLagCounts.getMax() - heldByLagCounts.getMin(),

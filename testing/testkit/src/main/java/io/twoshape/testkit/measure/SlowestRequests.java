@@ -1,31 +1,35 @@
 package io.twoshape.testkit.measure;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 
 /**
- * The slowest request of each 10 ms slot of intended send time. That is enough to find the slowest
+ * The slowest request of each slot of intended send time. That is enough to find the slowest
  * request that overlaps any interval, afterwards. It is not thread-safe.
  */
 public final class SlowestRequests {
-  private static final int SLOT_MICROS = 10_000;
+  @JsonProperty private final int slotMicros;
 
-  private int[] worstMicrosBySlot;
+  @JsonProperty private int[] worstMicrosBySlot;
 
+  /** Uses slots of 10 ms. */
   public SlowestRequests() {
-    this(new int[0]);
+    this(10_000, new int[0]);
   }
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  SlowestRequests(int[] worstMicrosBySlot) {
+  @JsonCreator
+  SlowestRequests(
+      @JsonProperty("slot_micros") int slotMicros,
+      @JsonProperty("worst_micros_by_slot") int[] worstMicrosBySlot) {
+    this.slotMicros = slotMicros;
     this.worstMicrosBySlot = worstMicrosBySlot;
   }
 
   /** Records a request that was due {@code intendedMicros} after the start of the load. */
   public void recordLatency(long intendedMicros, long latencyMicros) {
     updateSlot(
-        (int) (intendedMicros / SLOT_MICROS), Math.clamp(latencyMicros, 0, Integer.MAX_VALUE));
+        (int) (intendedMicros / slotMicros), Math.clamp(latencyMicros, 0, Integer.MAX_VALUE));
   }
 
   /**
@@ -36,9 +40,9 @@ public final class SlowestRequests {
     int worstMicros = 0;
     double startMicros = interval.startSeconds() * 1e6;
     long lastSlot =
-        Math.min(worstMicrosBySlot.length - 1, (long) (interval.endSeconds() * 1e6) / SLOT_MICROS);
+        Math.min(worstMicrosBySlot.length - 1, (long) (interval.endSeconds() * 1e6) / slotMicros);
     for (int slot = 0; slot <= lastSlot; slot++) {
-      if ((slot + 1L) * SLOT_MICROS + worstMicrosBySlot[slot] >= startMicros) {
+      if ((slot + 1L) * slotMicros + worstMicrosBySlot[slot] >= startMicros) {
         worstMicros = Math.max(worstMicros, worstMicrosBySlot[slot]);
       }
     }
@@ -51,11 +55,6 @@ public final class SlowestRequests {
         updateSlot(slot, other.worstMicrosBySlot[slot]);
       }
     }
-  }
-
-  @JsonValue
-  int[] getWorstMicrosBySlot() {
-    return worstMicrosBySlot;
   }
 
   private void updateSlot(int slot, int latencyMicros) {

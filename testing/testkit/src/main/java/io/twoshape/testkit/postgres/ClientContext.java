@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** What all clients of one generator share. It is thread-safe. */
 final class ClientContext {
@@ -36,6 +37,8 @@ final class ClientContext {
   private final Route route;
   private final Logins logins;
   private final Set<String> serverNamesOfSiteB;
+
+  private final AtomicInteger clientCount = new AtomicInteger();
 
   private volatile Site lastSite = Site.A;
 
@@ -74,8 +77,14 @@ final class ClientContext {
     return ShardMap.computeShard(key, shards.size());
   }
 
-  ClientSession createRoutedSession(int shard, String role) {
-    return new ClientSession(logins, route.getUrl(shard, role), setup.jdbcSettings());
+  /** Returns the index of a new client, which selects one of each shard's PgBouncers. */
+  int allocateClientIndex() {
+    return clientCount.getAndIncrement();
+  }
+
+  ClientSession createRoutedSession(int clientIndex, int shard, String role) {
+    List<DatabaseUrl> urls = route.listUrls(shard, role);
+    return new ClientSession(logins, urls.get(clientIndex % urls.size()), setup.jdbcSettings());
   }
 
   /** Returns a session of the new version that bypasses the route. */

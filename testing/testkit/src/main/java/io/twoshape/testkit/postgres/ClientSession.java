@@ -6,6 +6,7 @@ import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.workload.WorkloadClient;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -116,7 +117,7 @@ final class ClientSession {
       if (connection == null) {
         Map<String, String> loginSettings = new HashMap<>(settings);
         loginSettings.put("socketTimeout", Integer.toString(Math.ceilDiv(timeoutMillis, 1000)));
-        connection = logins.openConnection(url, loginSettings);
+        connection = openConnection(loginSettings);
       }
       connection.setNetworkTimeout(Runnable::run, timeoutMillis);
       return attempt.run(connection);
@@ -134,6 +135,19 @@ final class ClientSession {
       // The socket is closed either way.
     }
     connection = null;
+  }
+
+  /** Without these statements, PgBouncer before 1.22 sends SET DateStyle for every transaction. */
+  private Connection openConnection(Map<String, String> loginSettings) throws SQLException {
+    Connection opened = logins.openConnection(url, loginSettings);
+    try (Statement statement = opened.createStatement()) {
+      statement.execute("BEGIN; SET LOCAL DateStyle = 'ISO, YMD'");
+      statement.execute("COMMIT");
+      return opened;
+    } catch (SQLException e) {
+      opened.abort(Runnable::run);
+      throw e;
+    }
   }
 
   private RequestException classifyFailure(SQLException e) {

@@ -18,6 +18,9 @@ import org.postgresql.Driver;
  * @param password that of every role; null to look each one up as the driver does
  */
 public record Logins(@Nullable String password) {
+  /** The driver takes a name that starts with "twoshape" for its own, and ignores its latency. */
+  public static final String APPLICATION_NAME = "shipments";
+
   static final String OLD_VERSION_ROLE = "app_v1";
   static final String NEW_VERSION_ROLE = "app_v2";
 
@@ -28,7 +31,7 @@ public record Logins(@Nullable String password) {
     // PgBouncer supports prepared statements in transaction mode only from version 1.21.
     properties.put("prepareThreshold", "0");
     properties.put("assumeMinServerVersion", "15");
-    properties.put("ApplicationName", "twoshape bench");
+    properties.put("ApplicationName", APPLICATION_NAME);
     properties.put("user", url.user());
     Optional.ofNullable(password)
         .or(url::findPassword)

@@ -207,7 +207,9 @@ public class PostgresDatabase implements BenchDatabase {
     Deadline deadline = Deadline.after(ROUTE_TIMEOUT);
     for (int shard = 0; shard < shards.size(); ) {
       try {
-        logins.runSql(route.getUrl(shard, Logins.OLD_VERSION_ROLE), "SELECT 1");
+        route
+            .listUrls(shard, Logins.OLD_VERSION_ROLE)
+            .forEach(url -> logins.runSql(url, "SELECT 1"));
         shard++;
       } catch (ClusterException e) {
         deadline.sleepOrFail(Duration.ofMillis(100), "the route fails: " + e.getMessage());

@@ -44,6 +44,7 @@ final class PostgresWorkloadClient implements WorkloadClient {
   private final List<SessionPool> oldVersionPools;
   private final List<SessionPool> newVersionPools;
   private @Nullable Runnable frozenTask;
+  private volatile boolean isMigrationFinished;
 
   PostgresWorkloadClient(
       ClientContext context, EventLoop loop, Duration timeout, Consumer<Throwable> onFailure) {
@@ -51,8 +52,9 @@ final class PostgresWorkloadClient implements WorkloadClient {
     this.loop = loop;
     this.onFailure = onFailure;
     timeoutMicros = TimeUnit.MICROSECONDS.convert(timeout);
-    oldVersionPools = createPools(Logins.OLD_VERSION_ROLE);
-    newVersionPools = createPools(Logins.NEW_VERSION_ROLE);
+    int clientIndex = context.allocateClientIndex();
+    oldVersionPools = createPools(clientIndex, Logins.OLD_VERSION_ROLE);
+    newVersionPools = createPools(clientIndex, Logins.NEW_VERSION_ROLE);
   }
 
   /** Logs in now, so that no request of a later phase waits for the client's own login. */
@@ -260,8 +262,7 @@ final class PostgresWorkloadClient implements WorkloadClient {
       ClientSession session, String table, String shape, String afterKey, long deadlineMicros) {
     try {
       // A finished migration must have left no text to refine.
-      Status.MigrationInfo migration = context.operator.getStatus().migration();
-      boolean allowsUnrefined = migration != null && !migration.finished();
+      boolean allowsUnrefined = isMigrationRunning();
       List<VersionedRow> rows =
           session.runRequest(
               deadlineMicros,
@@ -275,6 +276,16 @@ final class PostgresWorkloadClient implements WorkloadClient {
     } catch (ClusterException e) {
       return new ScanFailure(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** A run has one migration, so the control leader is not asked again once that has finished. */
+  private boolean isMigrationRunning() {
+    if (isMigrationFinished) {
+      return false;
+    }
+    Status.MigrationInfo migration = context.operator.getStatus().migration();
+    isMigrationFinished = migration != null && migration.finished();
+    return migration != null && !migration.finished();
   }
 
   private VersionedRow refineRow(VersionedRow row) {
@@ -301,7 +312,7 @@ final class PostgresWorkloadClient implements WorkloadClient {
     return Stream.concat(oldVersionPools.stream(), newVersionPools.stream());
   }
 
-  private List<SessionPool> createPools(String role) {
+  private List<SessionPool> createPools(int clientIndex, String role) {
     return IntStream.range(0, context.shards.size())
         .mapToObj(
             shard ->
@@ -309,7 +320,7 @@ final class PostgresWorkloadClient implements WorkloadClient {
                     loop,
                     context.requestThreads,
                     context.setup.connectionsPerShard(),
-                    () -> context.createRoutedSession(shard, role),
+                    () -> context.createRoutedSession(clientIndex, shard, role),
                     onFailure))
         .toList();
   }

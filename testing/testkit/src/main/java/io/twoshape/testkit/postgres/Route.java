@@ -5,11 +5,12 @@ import io.twoshape.testkit.database.ManagedProcess;
 import io.twoshape.testkit.scenario.Fault;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** How clients reach each shard's primary. */
 public interface Route {
-  /** Returns the pool through which {@code user} reaches {@code shard}. */
-  DatabaseUrl getUrl(int shard, String user);
+  /** Returns the pools through which {@code user} reaches {@code shard}. */
+  List<DatabaseUrl> listUrls(int shard, String user);
 
   /** Returns the route's processes on this machine. */
   default List<ManagedProcess> listProcesses() {
@@ -24,10 +25,18 @@ public interface Route {
   /**
    * Returns a route that spreads the shards over PgBouncers which {@code twoshape route} steers.
    */
-  static Route createForPgbouncers(List<DatabaseUrl> pgbouncers) {
-    return (shard, user) -> {
-      DatabaseUrl url = pgbouncers.get(shard % pgbouncers.size());
-      return new DatabaseUrl(url.addresses(), "shard" + shard, user, url.parameters());
-    };
+  static Route createForPgbouncers(List<DatabaseUrl> pgbouncers, int shardCount) {
+    return (shard, user) ->
+        IntStream.range(0, pgbouncers.size())
+            .filter(index -> servesShard(index, pgbouncers.size(), shard, shardCount))
+            .mapToObj(pgbouncers::get)
+            .map(url -> new DatabaseUrl(url.addresses(), "shard" + shard, user, url.parameters()))
+            .toList();
+  }
+
+  /** If there are more PgBouncers than shards, several serve each shard. */
+  static boolean servesShard(int pgbouncerIndex, int pgbouncerCount, int shard, int shardCount) {
+    int groupCount = Math.min(pgbouncerCount, shardCount);
+    return pgbouncerIndex % groupCount == shard % groupCount;
   }
 }

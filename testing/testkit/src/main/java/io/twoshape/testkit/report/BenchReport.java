@@ -7,14 +7,16 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LatencySummary;
+import io.twoshape.testkit.measure.MachineSeries;
 import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunLog;
+import io.twoshape.testkit.measure.ShardTimeline;
 import io.twoshape.testkit.measure.SlowWrites;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON report of a run. docs/scenarios.md defines the fields. */
+/** The JSON report of a run. docs/reference/scenarios.md defines the fields. */
 public record BenchReport(
     int formatVersion,
     @JsonUnwrapped RunLog.Parameters parameters,
@@ -41,6 +43,7 @@ public record BenchReport(
     double checkSeconds,
     ScaleFailures scaleFailures,
     LatencySummary switchPauses,
+    LatencySummary medianAppServerPauses,
     LatencyReport latency,
     LagReport lag,
     Map<ErrorCode, Long> writeRefusals,
@@ -50,8 +53,10 @@ public record BenchReport(
     Map<String, Long> retries,
     CheckReport check,
     List<StepReport> steps,
+    List<ShardTimeline.Span> spans,
     List<CutoverReport> switches,
     List<PauseWindow> controlWindows,
+    List<AppServerReport> appServers,
     List<SlowWrites.SlowWrite> slowWrites,
     List<RunLog.FaultRecord> faults,
     List<String> faultWarnings,
@@ -69,13 +74,15 @@ public record BenchReport(
    * The latency of the requests that were due in one interval.
    *
    * @param sendDelay the part of the latency that passed before the generator sent the request
+   * @param machine that of generator 1
    */
   public record Window(
       @JsonUnwrapped Interval interval,
       boolean containsSwitch,
       LatencySummary writes,
       LatencySummary reads,
-      LatencySummary sendDelay) {}
+      LatencySummary sendDelay,
+      MachineSeries.Summary machine) {}
 
   /** Latency over time. The worst windows follow the baseline and contain no cutover. */
   public record LatencyReport(
@@ -100,12 +107,38 @@ public record BenchReport(
 
   /** The slowest write and the slowest read that overlapped an interval. */
   public record PauseWindow(
-      @JsonUnwrapped Interval interval, double writePauseMs, double readPauseMs) {}
+      @JsonUnwrapped Interval interval,
+      double writePauseMs,
+      double readPauseMs,
+      @Nullable AppServerSpread appServers,
+      MachineSeries.Summary machine) {}
+
+  /**
+   * The write pauses of the app servers in one window.
+   *
+   * @param slowestStealPercent the steal time of the machine of {@code slowestClient}
+   */
+  public record AppServerSpread(
+      LatencySummary pauses, int slowestClient, double slowestStealPercent) {}
+
+  /**
+   * One app server's write pauses over all cutovers, and its machine's mean steal time.
+   *
+   * @param overLimitWriteCount its writes in the whole run that exceeded the limit on the pause
+   */
+  public record AppServerReport(
+      int client,
+      int generator,
+      LatencySummary pauses,
+      long overLimitWriteCount,
+      double stealPercent) {}
 
   /**
    * One cutover command.
    *
    * @param sealCount above 1 if the orchestrator aborted an attempt and tried again
+   * @param commandWritePauseMs the slowest write during the command, with its wait for the gates
+   * @param shardWritePausesMs each shard's write pause, or 0 if it is below 50 ms
    * @param history the control log's entries for the epochs that the command created
    */
   public record CutoverReport(
@@ -113,6 +146,8 @@ public record BenchReport(
       boolean completed,
       long sealCount,
       double gateWaitMs,
+      double commandWritePauseMs,
       @JsonUnwrapped PauseWindow window,
+      List<Double> shardWritePausesMs,
       List<HistoryEntry> history) {}
 }

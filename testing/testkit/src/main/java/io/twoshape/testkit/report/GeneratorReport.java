@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.server.Json;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.MachineSeries;
 import io.twoshape.testkit.measure.RunLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generatorNumber from 1 to {@code generatorCount}
  * @param run null except for generator 1, which runs the steps
+ * @param failure why this generator ended early; empty if it completed
  */
 public record GeneratorReport(
     int formatVersion,
@@ -24,11 +26,18 @@ public record GeneratorReport(
     int generatorNumber,
     int generatorCount,
     @Nullable RunLog run,
-    LoadMeasurements measurements) {
-  public static final int FORMAT_VERSION = 3;
+    LoadMeasurements measurements,
+    MachineSeries machine,
+    String failure) {
+  public static final int FORMAT_VERSION = 4;
 
-  /** Reads one report from each generator of a run, and returns them in the generators' order. */
-  public static List<GeneratorReport> readAll(List<Path> files) throws IOException {
+  /**
+   * Reads one report from each generator of a run, and returns them in the generators' order.
+   *
+   * @param allowMissing whether any report but that of generator 1 may be missing
+   */
+  public static List<GeneratorReport> readAll(List<Path> files, boolean allowMissing)
+      throws IOException {
     TreeMap<Integer, GeneratorReport> reports = new TreeMap<>();
     GeneratorReport first = readFile(files.getFirst());
     for (Path file : files) {
@@ -42,11 +51,11 @@ public record GeneratorReport(
             file.toString(), 0, "a second report of generator " + report.generatorNumber);
       }
     }
-    if (reports.size() != first.generatorCount) {
+    if (reports.size() != first.generatorCount && !(allowMissing && reports.containsKey(1))) {
       throw new InvalidInputException(
           files.getFirst().toString(),
           0,
-          "the run had %d generators, but %d reports were given"
+          "the run had %d generators, but %d reports were given; --allow-missing needs only that of generator 1"
               .formatted(first.generatorCount, reports.size()));
     }
     return List.copyOf(reports.values());

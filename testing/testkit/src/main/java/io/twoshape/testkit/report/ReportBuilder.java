@@ -9,6 +9,7 @@ import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LatencySummary;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.MachineSeries;
 import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunLog;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +37,46 @@ public final class ReportBuilder {
 
   private final RunLog run;
   private final int generatorCount;
+  private final String failure;
+  private final MachineSeries machine;
+  private final AppServerPauses appServers;
   private final LoadMeasurements measurements = LoadMeasurements.createEmpty();
 
   /** Creates a builder for the reports of all generators, the first generator's first. */
   public ReportBuilder(List<GeneratorReport> reports) {
     run = Objects.requireNonNull(reports.getFirst().run());
-    generatorCount = reports.size();
+    generatorCount = reports.getFirst().generatorCount();
+    failure = describeFailure(reports);
+    machine = reports.getFirst().machine();
+    appServers = new AppServerPauses(reports);
     reports.forEach(report -> measurements.addAll(report.measurements()));
+  }
+
+  /** Names the missing generators, the failure of generator 1, and the first of any other. */
+  private static String describeFailure(List<GeneratorReport> reports) {
+    List<String> failures = new ArrayList<>();
+    List<Integer> missingNumbers =
+        IntStream.rangeClosed(1, reports.getFirst().generatorCount())
+            .filter(
+                number -> reports.stream().noneMatch(report -> report.generatorNumber() == number))
+            .boxed()
+            .toList();
+    if (!missingNumbers.isEmpty()) {
+      failures.add(
+          "generators "
+              + missingNumbers
+              + " gave no report, so reads of their writes can appear as violations");
+    }
+    failures.add(reports.getFirst().failure());
+    reports.stream()
+        .skip(1)
+        .filter(report -> !report.failure().isEmpty())
+        .findFirst()
+        .ifPresent(
+            report ->
+                failures.add("generator " + report.generatorNumber() + ": " + report.failure()));
+    failures.removeIf(String::isEmpty);
+    return String.join("; ", failures);
   }
 
   /** Checks the run's history files and returns the complete report. */
@@ -80,8 +115,8 @@ public final class ReportBuilder {
         run.parameters(),
         generatorCount,
         run.startTimeMillis(),
-        check.isPassed() && run.failure().isEmpty() && unexpectedFailureCount == 0,
-        run.failure(),
+        check.isPassed() && failure.isEmpty() && unexpectedFailureCount == 0,
+        failure,
         check.violationCount(),
         switches.stream().filter(BenchReport.CutoverReport::completed).count(),
         pauses.maxMs(),
@@ -101,6 +136,11 @@ public final class ReportBuilder {
         checkSeconds,
         countScaleFailures(),
         pauses,
+        LatencySummary.summarize(
+            cutovers.stream()
+                .flatMap(cutover -> Stream.ofNullable(cutover.appServers()))
+                .map(spread -> spread.pauses().p50Ms())
+                .toList()),
         latency,
         describeLag(),
         measurements.writeRefusals(),
@@ -110,8 +150,10 @@ public final class ReportBuilder {
         measurements.retries(),
         check,
         run.steps().stream().map(this::describeStep).toList(),
+        run.spans(),
         switches,
         controls,
+        appServers.describeServers(cutovers, latency.overall().interval()),
         measurements.slowWrites().listWrites(),
         run.faults(),
         run.faultWarnings(),
@@ -119,13 +161,22 @@ public final class ReportBuilder {
   }
 
   private BenchReport.CutoverReport describeCutover(RunLog.CutoverRecord record) {
+    PauseWindow window = measurePauses(record.interval());
     return new BenchReport.CutoverReport(
         record.targetSite(),
         record.completed(),
         // Each attempt takes two epochs: its seal and its decision.
         (record.endEpoch() - record.startEpoch()) / 2,
         record.gateWaitMs(),
-        measurePauses(record.interval()),
+        measurements.slowestWrites().findWorstMillis(record.commandInterval()),
+        window,
+        IntStream.range(0, run.parameters().shardCount())
+            .mapToObj(measurements::getSlowestShardWrites)
+            // A shard's slots are wider than the run's, so the run's pause is the tighter bound.
+            .map(
+                writes ->
+                    Math.min(writes.findWorstMillis(record.interval()), window.writePauseMs()))
+            .toList(),
         run.controlHistory().stream()
             .filter(
                 entry ->
@@ -137,10 +188,13 @@ public final class ReportBuilder {
   }
 
   private PauseWindow measurePauses(Interval interval) {
+    double writePauseMillis = measurements.slowestWrites().findWorstMillis(interval);
     return new PauseWindow(
         interval,
-        measurements.slowestWrites().findWorstMillis(interval),
-        measurements.slowestReads().findWorstMillis(interval));
+        writePauseMillis,
+        measurements.slowestReads().findWorstMillis(interval),
+        appServers.measureSpread(interval, writePauseMillis),
+        machine.summarize(interval));
   }
 
   private static LatencySummary summarizeWritePauses(List<PauseWindow> windows) {
@@ -210,7 +264,8 @@ public final class ReportBuilder {
         run.switches().stream().anyMatch(record -> record.interval().overlaps(interval)),
         measurements.writes().summarize(interval),
         measurements.reads().summarize(interval),
-        measurements.sendDelays().summarize(interval));
+        measurements.sendDelays().summarize(interval),
+        machine.summarize(interval));
   }
 
   private BenchReport.LagReport describeLag() {

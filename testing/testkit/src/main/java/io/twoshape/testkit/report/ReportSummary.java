@@ -2,6 +2,7 @@ package io.twoshape.testkit.report;
 
 import io.twoshape.checker.report.Counter;
 import io.twoshape.testkit.measure.LatencySummary;
+import io.twoshape.testkit.measure.MachineSeries;
 import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.report.BenchReport.StepReport;
 import io.twoshape.testkit.report.BenchReport.Window;
@@ -106,6 +107,19 @@ public final class ReportSummary {
                   report.firstPauseMs(),
                   report.medianPauseMs(),
                   report.switchPauses().p90Ms()));
+      figures.put(
+          "Median app server",
+          "write pause %.0f ms in the median switch, %.0f ms in the worst"
+              .formatted(
+                  report.medianAppServerPauses().p50Ms(), report.medianAppServerPauses().maxMs()));
+      figures.put(
+          "During the commands",
+          "slowest write %.0f ms, with the waits for the gates"
+              .formatted(
+                  report.switches().stream()
+                      .mapToDouble(BenchReport.CutoverReport::commandWritePauseMs)
+                      .max()
+                      .orElseThrow()));
       figures.put("Worst read pause", "%.0f ms".formatted(report.worstReadPauseMs()));
     }
     if (!report.controlWindows().isEmpty()) {
@@ -161,6 +175,25 @@ public final class ReportSummary {
   }
 
   private void addResourceFigures() {
+    MachineSeries.Summary machine = report.latency().overall().machine();
+    if (machine.fsync().count() > 0) {
+      figures.put(
+          "Disk",
+          "fsync p50 %.1f ms, p99 %.1f ms, max %.0f ms; %.0f MiB/s written"
+              .formatted(
+                  machine.fsync().p50Ms(),
+                  machine.fsync().p99Ms(),
+                  machine.fsync().maxMs(),
+                  machine.writeMibPerSecond()));
+    }
+    report.appServers().stream()
+        .max(Comparator.comparingDouble(BenchReport.AppServerReport::stealPercent))
+        .ifPresent(
+            server ->
+                figures.put(
+                    "Steal time",
+                    "%.1f%% on the worst generator's machine (generator %d)"
+                        .formatted(server.stealPercent(), server.generator())));
     report.steps().stream()
         .filter(step -> step.window().equals(report.latency().baseline()))
         .findFirst()

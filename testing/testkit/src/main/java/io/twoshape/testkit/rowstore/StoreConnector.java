@@ -39,6 +39,9 @@ public final class StoreConnector implements WorkloadConnector {
     NettyNetwork network = NettyNetwork.createClient(loop, credentials, name, site);
     network.addRejectionListener(onFailure::accept);
     return new StoreWorkloadClient(
-        loop, network, seeds, RouterSettings.DEFAULT.withTimeout(timeout));
+        loop,
+        network,
+        seeds,
+        RouterSettings.DEFAULT.withTimeout(timeout).withMirroring(site != null));
   }
 }

@@ -86,6 +86,7 @@ public final class BenchRun {
                 new RowLoader(connectRowClients(rowLoops), workload, listener),
                 new RowAuditor(database, connectRowClients(rowLoops), workload, listener),
                 progress,
+                options.deadline(),
                 listener);
         return share.isCoordinator()
             ? new CoordinatorRun(context)

@@ -1,12 +1,11 @@
 package io.twoshape.testkit.run;
 
-import com.google.common.base.Throwables;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.server.ClusterException;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.database.BenchDatabase;
 import io.twoshape.testkit.fault.NodeFaults;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.MachineMonitor;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.measure.RunLog;
@@ -38,9 +37,10 @@ final class CoordinatorRun {
   GeneratorReport coordinateRun(Command.Start startCommand) {
     long startMicros = RunClock.readMicros();
     RunRecorder loadRecorder = new RunRecorder(listener, startMicros);
-    if (!runOrRecordFailure(loadRecorder, this::loadRows)) {
+    if (!loadRecorder.runOrRecordFailure(this::loadRows)) {
       double seconds = loadRecorder.measureElapsedSeconds();
       return context.createReport(
+          loadRecorder,
           loadRecorder.buildLog(describeParameters(), seconds, seconds, 0),
           LoadMeasurements.createEmpty());
     }
@@ -51,18 +51,21 @@ final class CoordinatorRun {
     progress.publishStart(originMicros);
     LoadGenerator load = new LoadGenerator(context.loops(), workload, originMicros);
     RunRecorder recorder = new RunRecorder(listener, originMicros);
-    runOrRecordFailure(
-        recorder, () -> new StepRunner(context, startCommand, load, recorder).runSteps());
+    MachineMonitor machine = context.startMachineMonitor(originMicros);
+    recorder.runOrRecordFailure(
+        () -> new StepRunner(context, startCommand, load, recorder).runSteps());
     progress.publishStage(ProgressRows.STOPPING);
     LoadMeasurements measurements = LoadMeasurements.createEmpty();
-    runOrRecordFailure(recorder, () -> measurements.addAll(load.stopLoad()));
+    recorder.runOrRecordFailure(() -> measurements.addAll(load.stopLoad()));
     double durationSeconds = recorder.measureElapsedSeconds();
+    recorder.runOrRecordFailure(() -> recorder.setMachineSeries(machine.stopSampling()));
 
-    runOrRecordFailure(recorder, this::coordinateAudit);
+    recorder.runOrRecordFailure(this::coordinateAudit);
     progress.publishStage(ProgressRows.FINISHED);
     OperatorClient operator = new OperatorClient(context.getCluster().getDirectory());
-    runOrRecordFailure(recorder, () -> recorder.setControlHistory(operator.getHistory()));
+    recorder.runOrRecordFailure(() -> recorder.setControlHistory(operator.getHistory()));
     return context.createReport(
+        recorder,
         recorder.buildLog(
             describeParameters(),
             loadSeconds,
@@ -100,19 +103,6 @@ final class CoordinatorRun {
           .forEach(node -> new NodeFaults(context.getCluster()).saveDisk(node.id()));
       context.getCluster().awaitReady(Duration.ofMinutes(3));
     }
-  }
-
-  // The history up to a failure is still checked and reported.
-  private static boolean runOrRecordFailure(RunRecorder recorder, Runnable stage) {
-    try {
-      stage.run();
-      return true;
-    } catch (ClusterException e) {
-      recorder.recordFailure(String.valueOf(e.getMessage()));
-    } catch (RuntimeException e) {
-      recorder.recordFailure(Throwables.getStackTraceAsString(e));
-    }
-    return false;
   }
 
   private RunLog.Parameters describeParameters() {

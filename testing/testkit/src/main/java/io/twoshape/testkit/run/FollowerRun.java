@@ -2,8 +2,10 @@ package io.twoshape.testkit.run;
 
 import io.twoshape.server.ClusterException;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.MachineMonitor;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
+import io.twoshape.testkit.measure.RunRecorder;
 import io.twoshape.testkit.report.GeneratorReport;
 import io.twoshape.testkit.scenario.Action;
 import io.twoshape.testkit.scenario.ScenarioStep;
@@ -30,7 +32,23 @@ final class FollowerRun {
     listener = context.listener();
   }
 
+  /** Returns a report also after a failure, so that the run's other reports can be merged. */
   GeneratorReport followRun(Duration clockError) {
+    RunRecorder recorder = new RunRecorder(listener, RunClock.readMicros());
+    LoadMeasurements measurements = LoadMeasurements.createEmpty();
+    recorder.runOrRecordFailure(
+        () -> {
+          runLoad(awaitStart(clockError), recorder, measurements);
+          progress.publishStage(ProgressRows.STOPPING);
+          var _ = progress.awaitCoordinator(ProgressRows.AUDITING);
+          var _ = context.auditor().auditReadableShapes();
+          progress.publishStage(ProgressRows.FINISHED);
+        });
+    return context.createReport(recorder, null, measurements);
+  }
+
+  /** Loads this generator's rows, and returns the time from which the measurements count. */
+  private long awaitStart(Duration clockError) {
     context.loadRows();
     progress.publishStage(ProgressRows.LOADED);
     long originMicros = progress.awaitStart();
@@ -41,7 +59,21 @@ final class FollowerRun {
               .formatted(clockLag.toMillis()));
     }
     RunClock.sleepFor(clockLag);
+    return originMicros;
+  }
+
+  private void runLoad(long originMicros, RunRecorder recorder, LoadMeasurements measurements) {
     LoadGenerator load = new LoadGenerator(context.loops(), workload, originMicros);
+    MachineMonitor machine = context.startMachineMonitor(originMicros);
+    recorder.runOrRecordFailure(() -> followSteps(load));
+    try {
+      measurements.addAll(load.stopLoad());
+    } finally {
+      recorder.runOrRecordFailure(() -> recorder.setMachineSeries(machine.stopSampling()));
+    }
+  }
+
+  private void followSteps(LoadGenerator load) {
     listener.onStageStarted("follow generator 1", "");
     List<ScenarioStep> steps = workload.scenario().steps();
     for (int index = 0; index < steps.size(); index++) {
@@ -53,11 +85,5 @@ final class FollowerRun {
       }
     }
     var _ = progress.awaitCoordinator(ProgressRows.STOPPING);
-    LoadMeasurements measurements = load.stopLoad();
-    progress.publishStage(ProgressRows.STOPPING);
-    var _ = progress.awaitCoordinator(ProgressRows.AUDITING);
-    var _ = context.auditor().auditReadableShapes();
-    progress.publishStage(ProgressRows.FINISHED);
-    return context.createReport(null, measurements);
   }
 }

@@ -5,9 +5,11 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.server.ClusterException;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.database.MigrationScript;
 import io.twoshape.testkit.measure.RunClock;
@@ -20,12 +22,15 @@ import io.twoshape.testkit.probe.GateWatch;
 import io.twoshape.testkit.scenario.Scenario;
 import io.twoshape.testkit.workload.ToolClient;
 import io.twoshape.testkit.workload.Workload;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the operator's commands, and records each in the history. */
 final class MigrationOperator {
+
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
 
   private final OperatorClient operator;
   private final @Nullable MigrationScript script;
@@ -35,6 +40,7 @@ final class MigrationOperator {
   private final ToolClient probeClient;
   private final FenceProber prober;
   private final RunRecorder recorder;
+  private final RunDeadline deadline;
   private final RunListener listener;
   private EpochSummary epoch;
   private volatile boolean cutoverAccepted;
@@ -53,6 +59,7 @@ final class MigrationOperator {
       Workload workload,
       ToolClient probeClient,
       RunRecorder recorder,
+      RunDeadline deadline,
       RunListener listener) {
     this.operator = operator;
     this.script = script;
@@ -61,6 +68,7 @@ final class MigrationOperator {
     this.workload = workload;
     this.probeClient = probeClient;
     this.recorder = recorder;
+    this.deadline = deadline;
     this.listener = listener;
     prober = new FenceProber(probeClient, workload);
     Status status = operator.getStatus();
@@ -104,6 +112,7 @@ final class MigrationOperator {
   }
 
   private void runCommand(Command command, Event.Step.Kind kind, boolean movesPrimary) {
+    deadline.requireNotReached();
     EpochSummary before = epoch;
     long sentMicros = RunClock.readMicros();
     try {
@@ -157,7 +166,8 @@ final class MigrationOperator {
             0,
             recorder
                 .measureInterval(sentMicros)
-                .extendBy(workload.scenario().cutoverWindow().afterActivation())));
+                .extendBy(workload.scenario().cutoverWindow().afterActivation()),
+            recorder.measureInterval(sentMicros)));
     return after;
   }
 
@@ -189,7 +199,8 @@ final class MigrationOperator {
               epoch.number(),
               after.number(),
               (preflightMicros - sentMicros) / 1e3,
-              recorder.measureInterval(startMicros).extendBy(window.afterActivation())));
+              recorder.measureInterval(startMicros).extendBy(window.afterActivation()),
+              recorder.measureInterval(sentMicros)));
     }
   }
 
@@ -204,11 +215,24 @@ final class MigrationOperator {
   }
 
   private EpochSummary executeCommand(Command command) {
-    return operator
-        .execute(
-            command,
-            workload.scenario().stepTimeout(),
-            waiting -> listener.onProgress(Double.NaN, "waiting: " + waiting.blocker()))
-        .epoch();
+    try {
+      return operator.execute(command, workload.scenario().stepTimeout(), this::onWaiting).epoch();
+    } catch (ClusterException e) {
+      deadline.requireNotReached();
+      throw e;
+    }
+  }
+
+  /** Cancels the command at the deadline. Its own result then says whether the epoch changed. */
+  private void onWaiting(CommandResult.Waiting waiting) {
+    listener.onProgress(Double.NaN, "waiting: " + waiting.blocker());
+    if (deadline.isReached()) {
+      listener.onMessage("cancelling the command, which waits for " + waiting.blocker());
+      var _ =
+          operator.submitCommand(
+              OperatorClient.createRequest(
+                  new Command.Cancel(), CommandRequest.ANY_EPOCH, Duration.ZERO, CANCEL_TIMEOUT),
+              _ -> {});
+    }
   }
 }

@@ -41,6 +41,9 @@ final class ProgressRows implements AutoCloseable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMinutes(5);
 
+  /** Once the steps have ended no fault is injected, so a silent generator has failed. */
+  private static final Duration FINAL_HEARTBEAT_TIMEOUT = Duration.ofMinutes(1);
+
   private final ToolClient client;
   private final KeySpace keys;
   private final GeneratorShare share;
@@ -112,7 +115,8 @@ final class ProgressRows implements AutoCloseable {
 
   private Row awaitGenerator(int index, long stageMin) {
     String name = "generator %d/%d".formatted(index + 1, share.count());
-    Deadline deadline = Deadline.after(HEARTBEAT_TIMEOUT);
+    Duration timeout = stage >= STOPPING ? FINAL_HEARTBEAT_TIMEOUT : HEARTBEAT_TIMEOUT;
+    Deadline deadline = Deadline.after(timeout);
     long lastVersion = Mutation.ABSENT;
     // All generators together read the row of generator 1 at most 1,000 times a second.
     Duration pollInterval = Duration.ofMillis(Math.max(POLL_INTERVAL_MILLIS_MIN, share.count()));
@@ -128,7 +132,7 @@ final class ProgressRows implements AutoCloseable {
           return row.columns();
         }
         lastVersion = row.version();
-        deadline = Deadline.after(HEARTBEAT_TIMEOUT);
+        deadline = Deadline.after(timeout);
       }
       deadline.sleepOrFail(
           pollInterval, name + " sends no heartbeat; is it running with the same --seed?");

@@ -1,10 +1,13 @@
 package io.twoshape.testkit.run;
 
+import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.testkit.database.BenchDatabase;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.MachineMonitor;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.measure.RunLog;
+import io.twoshape.testkit.measure.RunRecorder;
 import io.twoshape.testkit.report.GeneratorReport;
 import io.twoshape.testkit.workload.ClientLoops;
 import io.twoshape.testkit.workload.ToolClient;
@@ -20,6 +23,7 @@ record RunContext(
     RowLoader loader,
     RowAuditor auditor,
     ProgressRows progress,
+    RunDeadline deadline,
     RunListener listener) {
 
   LocalCluster getCluster() {
@@ -32,13 +36,23 @@ record RunContext(
     loader.loadRows();
   }
 
-  GeneratorReport createReport(@Nullable RunLog log, LoadMeasurements measurements) {
+  /** Only a local cluster shares this machine's disk, so only there is it probed. */
+  MachineMonitor startMachineMonitor(long originMicros) {
+    ClusterDirectory directory = getCluster().getDirectory();
+    return new MachineMonitor(
+        originMicros, directory.getConfig().local() ? directory.getPath() : null);
+  }
+
+  GeneratorReport createReport(
+      RunRecorder recorder, @Nullable RunLog log, LoadMeasurements measurements) {
     return new GeneratorReport(
         GeneratorReport.FORMAT_VERSION,
         workload.seed(),
         workload.share().index() + 1,
         workload.share().count(),
         log,
-        measurements);
+        measurements,
+        recorder.getMachineSeries(),
+        recorder.getFailure());
   }
 }

@@ -16,4 +16,5 @@ public record RunOptions(
     int loopCount,
     Duration clockError,
     Path planFile,
-    Path historyFile) {}
+    Path historyFile,
+    RunDeadline deadline) {}

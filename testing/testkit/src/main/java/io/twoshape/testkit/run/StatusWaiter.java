@@ -9,7 +9,8 @@ import io.twoshape.testkit.scenario.Action;
 import java.time.Duration;
 
 /** Polls the control leader's status until it shows a condition, and reports the progress. */
-record StatusWaiter(OperatorClient operator, Duration taskTimeout, RunListener listener) {
+record StatusWaiter(
+    OperatorClient operator, Duration taskTimeout, RunDeadline runDeadline, RunListener listener) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   void awaitTask(Action.Await await) {
@@ -35,6 +36,7 @@ record StatusWaiter(OperatorClient operator, Duration taskTimeout, RunListener l
       if (fraction >= await.share()) {
         return;
       }
+      runDeadline.requireNotReached();
       deadline.sleepOrFail(POLL_INTERVAL, "the task has reached " + detail);
     }
   }
@@ -54,6 +56,7 @@ record StatusWaiter(OperatorClient operator, Duration taskTimeout, RunListener l
       if (lagMillis >= lag.toMillis()) {
         return;
       }
+      runDeadline.requireNotReached();
       deadline.sleepOrFail(POLL_INTERVAL.multipliedBy(4), detail);
     }
   }

@@ -30,6 +30,7 @@ import java.util.List;
 /** Runs a scenario's steps in order while the load runs, and samples the cluster meanwhile. */
 final class StepRunner {
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SHARD_STATUS_INTERVAL = Duration.ofMillis(250);
   private static final Duration RESOURCE_INTERVAL = Duration.ofSeconds(1);
   private static final int STATUS_INTERVAL_MILLIS_MIN = 250;
   // During a lag injection, replication gets this share of the bandwidth that the writes need.
@@ -65,8 +66,11 @@ final class StepRunner {
             context.workload(),
             context.probeClient(),
             recorder,
+            context.deadline(),
             context.listener());
-    waiter = new StatusWaiter(operatorClient, scenario.stepTimeout(), context.listener());
+    waiter =
+        new StatusWaiter(
+            operatorClient, scenario.stepTimeout(), context.deadline(), context.listener());
     link = new LinkControl(context.database(), recorder);
     faults =
         new FaultInjector(
@@ -87,6 +91,10 @@ final class StepRunner {
       monitors.startRepeating(
           Duration.ofMillis(Math.max(STATUS_INTERVAL_MILLIS_MIN, context.workload().shardCount())),
           () -> recorder.addStatus(operatorClient.getStatusSummary()));
+      if (scenario.postgres() != null) {
+        monitors.startRepeating(
+            SHARD_STATUS_INTERVAL, () -> recorder.addShardStatuses(operatorClient.getStatus()));
+      }
       monitors.startRepeating(
           RESOURCE_INTERVAL, () -> resources.sampleNodes(recorder.measureElapsedSeconds()));
       monitors.startRepeating(
@@ -114,6 +122,7 @@ final class StepRunner {
   }
 
   private void runStep(int index, ScenarioStep step) {
+    context.deadline().requireNotReached();
     context.listener().onStageStarted(step.name(), step.note());
     RunLog.CpuUsage cpuBefore = resources.measureCpu();
     long startMicros = RunClock.readMicros();
@@ -228,6 +237,7 @@ final class StepRunner {
         remaining = duration.minusNanos(System.nanoTime() - startNanos)) {
       RunClock.sleepFor(Collections.min(List.of(remaining, PROGRESS_INTERVAL)));
       context.loops().requireHealthy();
+      context.deadline().requireNotReached();
       context
           .listener()
           .onProgress((double) (System.nanoTime() - startNanos) / duration.toNanos(), "");

@@ -30,6 +30,7 @@ final class RequestRecorder {
   private final WriteResolver resolver;
   private final long originMicros;
   private final long roundTripMicros;
+  private final long pauseLimitMicros;
   private final int shardCount;
 
   RequestRecorder(Workload workload, long originMicros, WriteResolver resolver) {
@@ -38,6 +39,7 @@ final class RequestRecorder {
     history = workload.history();
     shardCount = workload.shardCount();
     clients = workload.scenario().clients();
+    pauseLimitMicros = TimeUnit.MICROSECONDS.convert(workload.scenario().pauseLimit());
     roundTripMicros = TimeUnit.MICROSECONDS.convert(workload.roundTrip());
   }
 
@@ -155,8 +157,18 @@ final class RequestRecorder {
     long pauseMicros = completedMicros - request.intendedMicros;
     recordLatency(
         measurements.writes(), measurements.slowestWrites(), request, completedMicros, epoch);
+    measurements
+        .getSlowestWrites(request.clientIndex)
+        .recordLatency(request.intendedMicros - originMicros, pauseMicros);
+    if (pauseMicros > pauseLimitMicros) {
+      measurements.overLimitWriteCountsByClient().merge(request.clientIndex, 1L, Long::sum);
+    }
     if (pauseMicros >= SlowWrites.LATENCY_MICROS_MIN) {
-      measurements.slowWrites().addWrite(describeSlowWrite(request, mutation, pauseMicros));
+      SlowWrites.SlowWrite write = describeSlowWrite(request, mutation, pauseMicros);
+      measurements.slowWrites().addWrite(write);
+      measurements
+          .getSlowestShardWrites(write.shard())
+          .recordLatency(request.intendedMicros - originMicros, pauseMicros);
     }
     if (!(outcome instanceof Outcome.Acknowledged)) {
       ErrorCode code = WriteOutcomes.getErrorCode(outcome);

@@ -11,7 +11,7 @@ public interface WorkloadConnector {
   /**
    * Creates a client with connections of its own. It is called on {@code loop}.
    *
-   * @param site null for a client that no emulated link delays
+   * @param site null for a tool, which no emulated link delays and which mirrors no request
    * @param onFailure receives an error that ends the run, such as refused credentials
    */
   WorkloadClient connectClient(

@@ -14,7 +14,9 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.server.Json;
 import io.twoshape.testkit.measure.Interval;
+import io.twoshape.testkit.measure.LatencySummary;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.MachineSeries;
 import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.measure.RunLog.StepKind;
@@ -45,6 +47,9 @@ class ReportBuilderTest {
 
   private final LoadMeasurements measurements = LoadMeasurements.createEmpty();
 
+  private final MachineSeries followerMachine = MachineSeries.createEmpty();
+  private String followerFailure = "";
+
   @TempDir Path directory;
 
   @Test
@@ -54,6 +59,16 @@ class ReportBuilderTest {
     recordWrite(measurements, 24.05, 60);
 
     assertThat(buildReport("").worstWritePauseMs()).isEqualTo(300);
+  }
+
+  @Test
+  void eachShardHasItsOwnPause() {
+    recordWrite(measurements, 22.05, 300);
+    measurements.getSlowestShardWrites(1).recordLatency(22_050_000, 300_000);
+    measurements.getSlowestShardWrites(0).recordLatency(15_000_000, 900_000);
+
+    assertThat(buildReport("").switches().getFirst().shardWritePausesMs())
+        .containsExactly(0.0, 300.0);
   }
 
   @Test
@@ -152,12 +167,7 @@ class ReportBuilderTest {
     recordWrite(follower, 24.2, 200);
     follower.stragglerOutcomes().put("SHAPE_RETIRED", 2L);
 
-    BenchReport report =
-        new ReportBuilder(
-                GeneratorReport.readAll(
-                    List.of(
-                        writePart(2, null, follower), writePart(1, createLog(""), measurements))))
-            .buildReport(CLEAN, 0);
+    BenchReport report = mergeWith(follower);
 
     assertThat(report.worstWritePauseMs()).isEqualTo(95);
     assertThat(report.latency().overall().writes().count()).isEqualTo(3);
@@ -174,12 +184,7 @@ class ReportBuilderTest {
     }
     follower.slowWrites().addWrite(new SlowWrite(4, 60, 0, 9, 1));
 
-    BenchReport report =
-        new ReportBuilder(
-                GeneratorReport.readAll(
-                    List.of(
-                        writePart(2, null, follower), writePart(1, createLog(""), measurements))))
-            .buildReport(CLEAN, 0);
+    BenchReport report = mergeWith(follower);
 
     assertThat(report.slowWrites()).extracting(SlowWrite::client).containsExactly(0, 1, 2, 3, 4, 9);
   }
@@ -187,22 +192,105 @@ class ReportBuilderTest {
   @Test
   void mergeRefusesAMissingGenerator() {
     assertThatThrownBy(
-            () -> GeneratorReport.readAll(List.of(writePart(1, createLog(""), measurements))))
+            () ->
+                GeneratorReport.readAll(List.of(writePart(1, createLog(""), measurements)), false))
         .hasMessageContaining("2 generators, but 1 reports");
+  }
+
+  @Test
+  void mergeWithoutAGeneratorFailsAndNamesIt() throws IOException {
+    BenchReport report =
+        new ReportBuilder(
+                GeneratorReport.readAll(List.of(writePart(1, createLog(""), measurements)), true))
+            .buildReport(CLEAN, 0);
+
+    assertThat(report.passed()).isFalse();
+    assertThat(report.failure()).contains("generators [2] gave no report");
+  }
+
+  @Test
+  void failureOfAFollowerFailsTheRun() throws IOException {
+    followerFailure = "no node answers";
+
+    BenchReport report = mergeWith(LoadMeasurements.createEmpty());
+
+    assertThat(report.passed()).isFalse();
+    assertThat(report.failure()).isEqualTo("generator 2: no node answers");
+  }
+
+  @Test
+  void cutoverReportsTheMedianAppServerAndTheStealTimeOfTheSlowest() throws IOException {
+    LoadMeasurements follower = LoadMeasurements.createEmpty();
+    recordWrite(follower, 24.05, 900);
+    follower.getSlowestWrites(1).recordLatency(24_050_000, 900_000);
+    measurements.getSlowestWrites(0).recordLatency(24_050_000, 40_000);
+    measurements.getSlowestWrites(2).recordLatency(24_050_000, 50_000);
+    measurements.getSlowestWrites(4).recordLatency(30_000_000, 5_000);
+    followerMachine.samples().add(new MachineSeries.Sample(new Interval(23, 24), 1, 0, 0));
+    followerMachine.samples().add(new MachineSeries.Sample(new Interval(24, 25), 73, 0, 0));
+
+    BenchReport report = mergeWith(follower);
+
+    assertThat(report.switches().getLast().window().appServers())
+        .isEqualTo(
+            new BenchReport.AppServerSpread(new LatencySummary(3, 50, 900, 900, 900), 1, 73));
+    assertThat(report.medianAppServerPauses().maxMs()).isEqualTo(50);
+    assertThat(report.appServers())
+        .map(server -> server.pauses().maxMs())
+        .containsExactly(40.0, 900.0, 50.0, 0.0);
+  }
+
+  @Test
+  void slowWritesDuringTheWaitForTheGatesAreReported() throws IOException {
+    recordWrite(measurements, 21.5, 300);
+    LoadMeasurements follower = LoadMeasurements.createEmpty();
+    follower.getSlowestWrites(1).recordLatency(5_000_000, 2_500_000);
+    follower.overLimitWriteCountsByClient().put(1, 7L);
+
+    BenchReport report = mergeWith(follower);
+
+    assertThat(report.worstWritePauseMs()).isZero();
+    assertThat(report.switches())
+        .map(BenchReport.CutoverReport::commandWritePauseMs)
+        .containsExactly(300.0, 0.0, 0.0);
+    assertThat(report.appServers())
+        .map(BenchReport.AppServerReport::overLimitWriteCount)
+        .containsExactly(7L);
+  }
+
+  private BenchReport mergeWith(LoadMeasurements follower) throws IOException {
+    List<Path> files =
+        List.of(writePart(2, null, follower), writePart(1, createLog(""), measurements));
+    return new ReportBuilder(GeneratorReport.readAll(files, false)).buildReport(CLEAN, 0);
   }
 
   private Path writePart(int number, RunLog log, LoadMeasurements part) throws IOException {
     return Files.write(
         directory.resolve(number + ".json"),
         Json.MAPPER.writeValueAsBytes(
-            new GeneratorReport(GeneratorReport.FORMAT_VERSION, 1, number, 2, log, part)));
+            new GeneratorReport(
+                GeneratorReport.FORMAT_VERSION,
+                1,
+                number,
+                2,
+                log,
+                part,
+                number == 1 ? MachineSeries.createEmpty() : followerMachine,
+                number == 1 ? log.failure() : followerFailure)));
   }
 
   private BenchReport buildReport(String failure) {
     return new ReportBuilder(
             List.of(
                 new GeneratorReport(
-                    GeneratorReport.FORMAT_VERSION, 1, 1, 1, createLog(failure), measurements)))
+                    GeneratorReport.FORMAT_VERSION,
+                    1,
+                    1,
+                    1,
+                    createLog(failure),
+                    measurements,
+                    MachineSeries.createEmpty(),
+                    failure)))
         .buildReport(CLEAN, 0);
   }
 
@@ -215,7 +303,7 @@ class ReportBuilderTest {
   private static RunLog createLog(String failure) {
     return new RunLog(
         new RunLog.Parameters(
-            "<script>", 1, 100, 2, 1, 6, 10, 40, 30, 2000, List.of(ErrorCode.UNAVAILABLE)),
+            "<script>", 1, 100, 2, 2, 6, 10, 40, 30, 2000, List.of(ErrorCode.UNAVAILABLE)),
         0,
         1,
         40,
@@ -228,7 +316,13 @@ class ReportBuilderTest {
             .map(
                 start ->
                     new RunLog.CutoverRecord(
-                        Site.B, true, 5, 7, 0, new Interval(start, start + 0.1)))
+                        Site.B,
+                        true,
+                        5,
+                        7,
+                        0,
+                        new Interval(start, start + 0.1),
+                        new Interval(start - 0.6, start)))
             .toList(),
         Stream.of(31, 32, 33).map(start -> new Interval(start, start + 0.1)).toList(),
         List.of(),
@@ -238,6 +332,7 @@ class ReportBuilderTest {
             createSample(11, false, 5000),
             createSample(20, true, 120),
             createSample(35, true, 10_000)),
+        List.of(),
         List.of(),
         0,
         0,

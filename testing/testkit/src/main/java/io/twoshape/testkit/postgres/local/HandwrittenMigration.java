@@ -57,7 +57,7 @@ final class HandwrittenMigration implements MigrationScript {
       case EXPAND -> runOnShards(this::expandTable);
       case DUAL_SHAPE -> runOnShards(this::backfillRows);
       case READ_FLIP -> runOnShards(this::copyTables);
-      case SITE_CUTOVER -> switchSites();
+      case SITE_CUTOVER -> runCutover();
       case CONTRACT -> runOnShards(this::contractTable);
       case BASELINE, BACKFILL -> {}
     }
@@ -138,7 +138,7 @@ final class HandwrittenMigration implements MigrationScript {
     }
   }
 
-  private void switchSites() {
+  private void runCutover() {
     try (Closer sessions = Closer.create()) {
       List<ScriptSession> sources = openSessions(Site.A, sessions);
       List<ScriptSession> targets = openSessions(Site.B, sessions);

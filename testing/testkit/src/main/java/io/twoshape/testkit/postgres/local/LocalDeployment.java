@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +39,8 @@ public final class LocalDeployment implements AutoCloseable {
   private final Path directory;
   private final Scenario scenario;
   private final PostgresSetup setup;
-  private final String password = UUID.randomUUID().toString();
+  private final Credentials credentials;
+  private final String password;
   private final DelayedLink link = new DelayedLink();
   private final Map<Site, List<SiteServer>> serversBySite = new EnumMap<>(Site.class);
   private final LocalRoute route;
@@ -54,6 +54,8 @@ public final class LocalDeployment implements AutoCloseable {
       throws IOException {
     this.directory = directory.toAbsolutePath();
     this.scenario = scenario;
+    credentials = Credentials.createRandom(this.directory.resolve("hosts-b"));
+    password = credentials.password();
     setup = Objects.requireNonNull(scenario.postgres());
     // Root's servers run as another user.
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
@@ -67,7 +69,14 @@ public final class LocalDeployment implements AutoCloseable {
       }
       serversBySite.put(site, servers);
     }
-    route = new PgbouncerRoute(this.directory, setup, password, routerCommand, portAllocator);
+    route =
+        new PgbouncerRoute(
+            this.directory,
+            setup,
+            scenario.cluster().shardCount(),
+            credentials,
+            routerCommand,
+            portAllocator);
   }
 
   /** Starts everything. The caller stops the cluster in {@code clusterDirectory}. */
@@ -81,9 +90,7 @@ public final class LocalDeployment implements AutoCloseable {
         }
       }
     }
-    Path hostsFile =
-        Files.writeString(
-            directory.resolve("hosts-b"), SiteServer.getAddress(Site.B) + " localhost\n");
+    Files.writeString(credentials.hostsFile(), SiteServer.getAddress(Site.B) + " localhost\n");
     LocalCluster cluster =
         LocalCluster.start(
             clusterDirectory,
@@ -96,18 +103,10 @@ public final class LocalDeployment implements AutoCloseable {
                 scenario.cluster().controlNodesPerSite(),
                 conditions,
                 scenario.cluster().settings(),
-                true),
-            site ->
-                site == Site.A
-                    ? Map.of("PGPASSWORD", password)
-                    : Map.of(
-                        "PGPASSWORD",
-                        password,
-                        "PGHOSTADDR",
-                        SiteServer.getAddress(Site.B),
-                        "JDK_JAVA_OPTIONS",
-                        "\"-Djdk.net.hosts.file=" + hostsFile + "\""));
-    route.start(cluster);
+                // A daemon has its own session, which RouteProcess explains.
+                false),
+            credentials::createEnvironment);
+    route.start(cluster, link);
     return new ControlledDatabase(cluster, planFile);
   }
 
@@ -130,7 +129,8 @@ public final class LocalDeployment implements AutoCloseable {
       server.createServer(
           setup,
           streamShards().filter(shard -> getServer(site, shard).equals(server)).boxed().toList(),
-          password);
+          setup.countPgbouncersPerShard(scenario.cluster().shardCount()),
+          credentials);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

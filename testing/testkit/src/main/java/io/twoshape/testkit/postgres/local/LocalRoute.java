@@ -9,7 +9,7 @@ import java.util.List;
 /** A route whose processes run on this machine. Another kind of route is another implementation. */
 interface LocalRoute extends Route {
   /** Starts the route's processes. The caller kills them, also if this method fails. */
-  void start(LocalCluster cluster) throws IOException;
+  void start(LocalCluster cluster, DelayedLink link) throws IOException;
 
   /** Without the router, holds all clients during {@code drain}, and then sends them to site B. */
   void switchPools(List<Shard> shards, Runnable drain) throws IOException;

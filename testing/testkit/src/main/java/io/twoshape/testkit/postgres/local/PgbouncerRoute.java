@@ -1,11 +1,8 @@
 package io.twoshape.testkit.postgres.local;
 
-import com.google.common.base.Joiner;
 import com.google.common.io.Closer;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.pgserver.ServerDirectory;
 import io.twoshape.postgres.sql.DatabaseUrl;
-import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.testkit.database.ManagedProcess;
@@ -16,86 +13,116 @@ import io.twoshape.testkit.scenario.Fault;
 import io.twoshape.testkit.scenario.PostgresSetup;
 import io.twoshape.testkit.task.TaskGroup;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.TimeZone;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One tier of PgBouncers at site A, each with its own {@code twoshape route} and its own shards.
+ * PgBouncers at site A, each with its own {@code twoshape route} and its own shards. With two
+ * tiers, each has a partner beside the databases of site B.
  */
 final class PgbouncerRoute implements LocalRoute {
-  private final Path directory;
   private final PostgresSetup setup;
-  private final String password;
+  private final int shardCount;
+  private final Credentials credentials;
   private final List<String> routerCommand;
-  private final List<DatabaseUrl> consoleUrls;
+  private final List<LocalPgbouncer> fronts = new ArrayList<>();
+  private final List<LocalPgbouncer> partners = new ArrayList<>();
   private final Route pools;
-  private final List<Path> poolFiles = new ArrayList<>();
+
+  /** In both lists, the fronts' processes come first. */
   private final List<ManagedProcess> pgbouncers = new CopyOnWriteArrayList<>();
+
   private final List<ManagedProcess> routers = new CopyOnWriteArrayList<>();
 
   PgbouncerRoute(
       Path directory,
       PostgresSetup setup,
-      String password,
+      int shardCount,
+      Credentials credentials,
       List<String> routerCommand,
       IntSupplier portAllocator) {
-    this.directory = directory;
     this.setup = setup;
-    this.password = password;
+    this.shardCount = shardCount;
+    this.credentials = credentials;
     this.routerCommand = routerCommand;
-    consoleUrls =
-        IntStream.generate(portAllocator)
-            .limit(setup.pgbouncerCount())
-            .mapToObj(
-                port ->
-                    new DatabaseUrl(
-                        SiteServer.getAddress(Site.A),
-                        port,
-                        "pgbouncer",
-                        SiteServer.DRIVER_ROLE,
-                        Map.of()))
-            .toList();
-    pools = Route.createForPgbouncers(consoleUrls);
+    for (int index = 0; index < setup.pgbouncerCount(); index++) {
+      fronts.add(
+          new LocalPgbouncer(
+              Site.A, directory.resolve("pgbouncer-" + index), portAllocator.getAsInt()));
+      if (setup.tierCount() == 2) {
+        partners.add(
+            new LocalPgbouncer(
+                Site.B, directory.resolve("pgbouncer-b" + index), portAllocator.getAsInt()));
+      }
+    }
+    pools =
+        Route.createForPgbouncers(
+            fronts.stream().map(LocalPgbouncer::getConsoleUrl).toList(), shardCount);
   }
 
   @Override
-  public void start(LocalCluster cluster) throws IOException {
-    for (DatabaseUrl console : consoleUrls) {
-      ServerDirectory files =
-          new ServerDirectory(
-              directory.resolve("pgbouncer-" + pgbouncers.size()),
-              PostgresPrograms::findProgram,
-              Map.of());
-      Path poolFile = Files.createFile(files.getPath().resolve("pools.ini"));
-      poolFiles.add(poolFile);
-      writeConfiguration(files.getPath(), console, poolFile);
-      pgbouncers.add(
-          new RouteProcess(
-              files.buildCommand("pgbouncer", "pgbouncer.ini"),
-              files.getPath().resolve("log"),
-              "process up"));
-      ProcessBuilder router = new ProcessBuilder(new ArrayList<>(routerCommand));
-      Collections.addAll(
-          router.command(),
-          "--dir=" + cluster.getDirectory().getPath(),
-          "--pgbouncer=postgresql://" + console.user() + "@" + console,
-          "--file=" + poolFile);
-      router.environment().put("PGPASSWORD", password);
-      // A router prints nothing when it is ready, so the run waits for its pools instead.
-      routers.add(new RouteProcess(router, files.getPath().resolve("router.log"), ""));
+  public void start(LocalCluster cluster, DelayedLink link) throws IOException {
+    for (int index = 0; index < fronts.size(); index++) {
+      addProcesses(cluster, fronts.get(index), index, listFrontOptions(index));
+    }
+    for (int index = 0; index < partners.size(); index++) {
+      LocalPgbouncer partner = partners.get(index);
+      link.addProxy(
+          new InetSocketAddress(SiteServer.getAddress(Site.A), partner.port()),
+          new InetSocketAddress(SiteServer.getAddress(Site.B), partner.port()),
+          false);
+      addProcesses(
+          cluster,
+          partner,
+          index,
+          List.of("--beside=b", "--database-host=" + SiteServer.getAddress(Site.B)));
     }
     pgbouncers.forEach(ManagedProcess::start);
     routers.forEach(ManagedProcess::start);
+  }
+
+  private List<String> listFrontOptions(int index) {
+    if (partners.isEmpty()) {
+      return List.of();
+    }
+    return List.of(
+        "--via=b=" + SiteServer.getAddress(Site.A) + ":" + partners.get(index).port(),
+        "--link-pool-size=" + setup.linkPoolSize(),
+        "--role=app_v1",
+        "--role=app_v2",
+        // Every client is pgJDBC, which sends these.
+        "--client-setting=application_name=" + Logins.APPLICATION_NAME,
+        "--client-setting=timezone=" + TimeZone.getDefault().getID());
+  }
+
+  private void addProcesses(
+      LocalCluster cluster, LocalPgbouncer pgbouncer, int index, List<String> options)
+      throws IOException {
+    pgbouncers.add(pgbouncer.createProcess(setup, credentials.scramSecret()));
+    ProcessBuilder router = new ProcessBuilder(new ArrayList<>(routerCommand));
+    Collections.addAll(
+        router.command(),
+        "--dir=" + cluster.getDirectory().getPath(),
+        "--name=" + pgbouncer.directory().getFileName(),
+        "--pgbouncer=" + pgbouncer.formatRouterUrl(),
+        "--file=" + pgbouncer.getPoolFile());
+    IntStream.range(0, shardCount)
+        .filter(shard -> Route.servesShard(index, fronts.size(), shard, shardCount))
+        .forEach(shard -> router.command().add("--shards=" + shard));
+    router.command().addAll(options);
+    router.environment().putAll(credentials.createEnvironment(pgbouncer.site()));
+    // A router prints nothing when it is ready, so the run waits for its pools instead.
+    routers.add(new RouteProcess(router, pgbouncer.directory().resolve("router.log"), ""));
   }
 
   @Override
@@ -115,11 +142,14 @@ final class PgbouncerRoute implements LocalRoute {
             .toList();
     try (Closer closer = Closer.create()) {
       List<ScriptSession> consoles =
-          consoleUrls.stream()
-              .map(url -> closer.register(new ScriptSession(new Logins(password), url)))
+          fronts.stream()
+              .map(
+                  front ->
+                      new ScriptSession(new Logins(credentials.password()), front.getConsoleUrl()))
+              .map(closer::register)
               .toList();
-      for (Path poolFile : poolFiles) {
-        Files.write(poolFile, lines);
+      for (LocalPgbouncer front : fronts) {
+        Files.write(front.getPoolFile(), lines);
       }
       runOnConsoles(consoles, "PAUSE");
       try {
@@ -138,8 +168,8 @@ final class PgbouncerRoute implements LocalRoute {
   }
 
   @Override
-  public DatabaseUrl getUrl(int shard, String user) {
-    return pools.getUrl(shard, user);
+  public List<DatabaseUrl> listUrls(int shard, String user) {
+    return pools.listUrls(shard, user);
   }
 
   @Override
@@ -149,38 +179,11 @@ final class PgbouncerRoute implements LocalRoute {
 
   @Override
   public Optional<ManagedProcess> findProcess(Fault.Target target, int shard) {
+    int index = shard % fronts.size();
     return switch (target) {
-      case PGBOUNCER -> Optional.of(pgbouncers.get(shard % pgbouncers.size()));
-      case ROUTER -> Optional.of(routers.get(shard % routers.size()));
+      case PGBOUNCER -> Optional.of(pgbouncers.get(index));
+      case ROUTER -> Optional.of(routers.get(index));
       default -> Optional.empty();
     };
-  }
-
-  private void writeConfiguration(Path files, DatabaseUrl console, Path poolFile)
-      throws IOException {
-    Files.write(
-        files.resolve("users.txt"),
-        Stream.of(SiteServer.DRIVER_ROLE, "app_v1", "app_v2")
-            .map(user -> "\"%s\" \"%s\"".formatted(user, password))
-            .toList());
-    Map<String, Object> settings = new TreeMap<>();
-    settings.put("listen_addr", console.host());
-    settings.put("listen_port", console.port());
-    settings.put("listen_backlog", 4096);
-    settings.put("unix_socket_dir", "");
-    // SCRAM would cost PgBouncer's one thread milliseconds for each of thousands of clients.
-    settings.put("auth_type", "md5");
-    settings.put("auth_file", "users.txt");
-    settings.put("admin_users", SiteServer.DRIVER_ROLE);
-    settings.put("pool_mode", "transaction");
-    settings.put("server_login_retry", 0);
-    settings.put("default_pool_size", setup.poolSize());
-    settings.put("max_client_conn", 100_000);
-    settings.put("log_connections", 0);
-    settings.putAll(setup.pgbouncerSettings());
-    Files.writeString(
-        files.resolve("pgbouncer.ini"),
-        "[pgbouncer]\n%s\n[databases]\n%%include %s\n"
-            .formatted(Joiner.on('\n').withKeyValueSeparator(" = ").join(settings), poolFile));
   }
 }

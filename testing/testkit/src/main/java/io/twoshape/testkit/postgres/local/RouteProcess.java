@@ -1,5 +1,6 @@
 package io.twoshape.testkit.postgres.local;
 
+import com.google.common.collect.ImmutableList;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
 import io.twoshape.server.disk.UncheckedIo;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class RouteProcess implements ManagedProcess {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
+  /**
+   * Linux divides busy cores equally among sessions, and each PostgreSQL backend starts its own. In
+   * the generator's session, the whole route would get less CPU time than one backend.
+   */
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
   private final ProcessBuilder builder;
   private final Path logFile;
   private final Pattern readyLine;
@@ -25,6 +32,10 @@ final class RouteProcess implements ManagedProcess {
   RouteProcess(ProcessBuilder builder, Path logFile, String readyLine) {
     this.logFile = logFile;
     this.readyLine = Pattern.compile(readyLine);
+    if (Files.isExecutable(SETSID)) {
+      builder.command(
+          ImmutableList.<String>builder().add(SETSID.toString()).addAll(builder.command()).build());
+    }
     this.builder =
         builder
             .redirectErrorStream(true)

@@ -35,7 +35,10 @@ final class SiteServer implements ManagedProcess {
 
   private static final String REPLICATION_ADDRESS = "127.0.0.3";
 
-  /** The driver's connections to one shard, with priority speed and a router. */
+  /** The routers of one PgBouncer and its partner, with their occasional third sessions. */
+  private static final int ROUTER_CONNECTION_COUNT = 6;
+
+  /** The driver's connections to one shard, with priority speed. */
   private static final int DRIVER_CONNECTION_COUNT = 40;
 
   private final Site site;
@@ -68,14 +71,18 @@ final class SiteServer implements ManagedProcess {
   }
 
   /** Creates and starts the server, with the roles of a run and an empty database per shard. */
-  void createServer(PostgresSetup setup, List<Integer> shards, String password) throws IOException {
+  void createServer(
+      PostgresSetup setup, List<Integer> shards, int pgbouncersPerShard, Credentials credentials)
+      throws IOException {
+    String password = credentials.password();
     server.initialize(password);
     Files.writeString(
         server.getDataDirectory().resolve("pg_hba.conf"),
         "host all all 127.0.0.0/8 scram-sha-256\n");
     int workerCount = 4 * shards.size() + 8;
     int connectionsPerShard =
-        2 * setup.poolSize() + DRIVER_CONNECTION_COUNT + setup.pgbouncerCount();
+        pgbouncersPerShard * (2 * setup.poolSize() + ROUTER_CONNECTION_COUNT)
+            + DRIVER_CONNECTION_COUNT;
     Map<String, Object> settings = new TreeMap<>();
     settings.put("listen_addresses", getAddress(site));
     settings.put("cluster_name", site);
@@ -105,7 +112,8 @@ final class SiteServer implements ManagedProcess {
         CREATE ROLE app_v2 LOGIN PASSWORD %1$s;
         ALTER ROLE app_v2 SET search_path = shipments_v2, public
         """
-            .formatted(Sql.quoteText(password)));
+            .formatted(Sql.quoteText(credentials.scramSecret())));
+    runAsAdmin(password, "CREATE DATABASE twoshape_priming");
     for (int shard : shards) {
       runAsAdmin(password, "CREATE DATABASE " + formatDatabaseName(shard) + " OWNER twoshape");
     }

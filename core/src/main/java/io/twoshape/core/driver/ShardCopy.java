@@ -1,0 +1,52 @@
+package io.twoshape.core.driver;
+
+import io.twoshape.core.epoch.Promotions;
+import java.util.List;
+
+/**
+ * What one site holds of one shard, as a promotion needs to know it.
+ *
+ * @param term orders the reports of successive leaders
+ * @param epoch the number of the shard's committed epoch
+ * @param position the shard's last commit
+ * @param endPositions the last commit before each of the shard's promotions
+ * @param attemptId the last promotion that was prepared or cancelled, or 0
+ * @param detached whether the shard has recorded that the stream to its copy ended
+ * @param serving whether the shard accepts writes
+ * @param incompleteReason why the rows are not the state at {@code position}; empty if they are
+ * @param mismatch the difference that the shard's last verification found; empty if none
+ * @param contactAgeMillis the time since the primary was last heard, or {@link #AGE_UNKNOWN}
+ */
+public record ShardCopy(
+    int shard,
+    long term,
+    long epoch,
+    long position,
+    List<Long> endPositions,
+    int attemptId,
+    Preparation preparation,
+    boolean detached,
+    boolean serving,
+    String incompleteReason,
+    String mismatch,
+    long contactAgeMillis) {
+  public static final long AGE_UNKNOWN = -1;
+
+  /** Whether the shard has stopped for promotion {@code attemptId}. */
+  public enum Preparation {
+    NONE,
+    CANCELLABLE,
+    /** A control node may commit this promotion or an earlier one. Only shard 0 records that. */
+    IRREVOCABLE
+  }
+
+  public boolean isPreparedFor(int promotionId) {
+    return preparation != Preparation.NONE && attemptId == promotionId;
+  }
+
+  /** Returns whether the shard has the commit {@code version} of a site that it has replaced. */
+  public boolean hasInherited(long version) {
+    return endPositions.stream()
+        .anyMatch(end -> version <= end && Promotions.haveSameId(version, end));
+  }
+}

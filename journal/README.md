@@ -1,0 +1,618 @@
+<!-- Generated by journal/generate-index. Edit that script, not this file. -->
+# The journal
+
+Each entry records one design decision, measurement or bug, with the options that lost and the wrong guesses.
+An entry describes the system as it was at the time. [The manual](../docs/README.md) describes it as it is now.
+
+## Read these first
+
+1. [Expand/contract and the translation rules](expand-contract.md): why every write stores both shapes.
+2. [The cutover protocol](cutover-protocol.md): how only one site accepts writes.
+3. [The PostgreSQL driver](postgres-driver.md): how those two ideas map to PostgreSQL.
+4. [A row stamp decides which shape a statement wrote](postgres-row-stamp.md): how a trigger tells the two application versions apart.
+5. [Contract in place, and a separate cleanup](postgres-contract-in-place.md): why the old shape ends in separate steps.
+6. [The site copy of a PostgreSQL shard is a parallel bulk job](postgres-parallel-copy.md): how a database reaches the other site.
+7. [The PostgreSQL cutover over a 30 ms link](postgres-two-tiers.md): where a cutover's pause goes, and how two PgBouncers shorten it.
+8. [The main job on PostgreSQL, with all parts together](postgres-main-job.md): what happened when all parts ran together under load.
+9. [Restart recovery](restart-recovery.md): why a node on an old or empty disk cannot lose a write.
+10. [How the checker decides, and what it cannot see](history-checker.md): how the promises are checked.
+
+## Decisions and measurements
+
+### PostgreSQL: cutovers and routing
+
+- [A health check for clients without PgBouncer](postgres-health-check.md)
+- [What a PostgreSQL write pause spends its CPU time on](postgres-pause-profile.md)
+- [The route with many shards, and under faults](postgres-route-at-scale.md)
+- [The PostgreSQL cutover over a 30 ms link](postgres-two-tiers.md)
+- [The driver's work inside a PostgreSQL write pause](postgres-work-in-the-pause.md)
+
+### PostgreSQL: failures and restores
+
+- [Promotion on PostgreSQL](postgres-promotion.md)
+- [A restarted PostgreSQL primary needed a control leader](postgres-restart-without-leader.md)
+- [A restored PostgreSQL primary whose standby is ahead](postgres-restored-primary.md)
+
+### PostgreSQL: background work and measurements
+
+- [The benchmark on PostgreSQL](postgres-bench.md)
+- [Measurements of PostgreSQL's bulk work](postgres-bulk-measurements.md)
+- [Converting PostgreSQL rows without the row trigger](postgres-direct-conversion.md)
+- [PostgreSQL's scans and quiet period continue in a new term](postgres-durable-progress.md)
+- [Frameworks on PostgreSQL](postgres-frameworks.md)
+- [The main job on PostgreSQL, with all parts together](postgres-main-job.md)
+- [Many PostgreSQL shards on few cores](postgres-many-shards.md)
+- [Pacing PostgreSQL's bulk work by the applications' latency](postgres-pacing.md)
+- [A cursor for the refinement queue](postgres-queue-cursor.md)
+- [PostgreSQL's main job on separate machines](postgres-separate-machines.md)
+- [One controller and one report per PostgreSQL shard](postgres-shard-controller.md)
+- [Commits that stall during PostgreSQL's bulk work](postgres-wal-stalls.md)
+- [Bulk work on the other control nodes](postgres-workers.md)
+- [The cost of a write during a table change](postgres-write-cost.md)
+
+### PostgreSQL: moves
+
+- [Users' publications and slots in a move](consumers.md)
+- [DDL and partitions during a move](postgres-ddl.md)
+- [Ordinary objects move without a change by the user](postgres-ordinary-objects.md)
+- [The site copy of a PostgreSQL shard is a parallel bulk job](postgres-parallel-copy.md)
+- [Verifying PostgreSQL rows by the range](postgres-range-verification.md)
+- [Proving the stream from the WAL, and commit markers only before a seal](postgres-stream-audit.md)
+- [Older versions, managed services and TLS](postgres-versions-and-providers.md)
+- [Sources of version 15 and 14](sources-before-version-16.md)
+
+### PostgreSQL: table changes and the driver
+
+- [The audit of PostgreSQL's main job for 0.4.0](postgres-audit-0.4.0.md)
+- [Contract in place, and a separate cleanup](postgres-contract-in-place.md)
+- [Defaults and properties of new columns](postgres-derived-defaults.md)
+- [The PostgreSQL driver](postgres-driver.md)
+- [A trigger of another table that uses a replaced column](postgres-implicit-functions.md)
+- [Widening an integer key on PostgreSQL](postgres-key-widening.md)
+- [The default lock timeout follows the holders' age](postgres-lock-timeout-default.md)
+- [Where a PostgreSQL migration's time goes](postgres-migration-time.md)
+- [Indexes and constraints of new columns](postgres-new-objects.md)
+- [Types, required columns, keys and table names](postgres-operations.md)
+- [Old snapshots on a replica without feedback](postgres-replica-snapshot-barrier.md)
+- [A row stamp decides which shape a statement wrote](postgres-row-stamp.md)
+- [Races between the driver's steps, commands and DDL](postgres-scheduler-races.md)
+- [Several tables in one plan](postgres-several-tables.md)
+- [An update that assigns only a stored column is refused](postgres-stored-write-guard.md)
+- [The new version uses the table](postgres-table-access.md)
+- [Usage evidence leaves the clients' query path](postgres-usage-evidence.md)
+- [Where the main job's time goes on 64 PostgreSQL shards](postgres-where-the-time-goes.md)
+- [Checks with an id, a severity and a remedy](typed-checks.md)
+
+### Tests, tools and measurements
+
+- [The baseline](baseline.md)
+- [What counts as a cutover's pause](cutover-measurement.md)
+- [Cutovers with mirroring and the decision at the target](cutover-measurements.md)
+- [Findings of the fault tests on real processes](fault-test-findings.md)
+- [How the checker decides, and what it cannot see](history-checker.md)
+- [Independent audit](independent-audit.md)
+- [Preparing the third run on 1,000 machines](large-cluster.md)
+- [The load generator, and how pause and migration time are measured](load-generator.md)
+- [Review of the tests that were loosened before 0.2.0](loosened-tests.md)
+- [One path through the manual](manual-structure.md)
+- [One build, and the suites side by side](parallel-build.md)
+- [Performance of 0.1.0](performance-0.1.0.md)
+- [The audit of the row store for 0.4.0](row-store-audit-0.4.0.md)
+- [What broke on separate machines](scale.md)
+- [The simulator, and what it found](simulator-findings.md)
+- [Fixing the causes of the pauses on 1,000 machines](thousand-machines-fixes.md)
+- [The row store on 1,000 machines](thousand-machines.md)
+
+### Plans and translators
+
+- [The postal-address translator](address-translator.md)
+- [Correct and bounded CEL functions](cel-functions.md)
+- [Disabling the old shape, and cleanup, as epochs](disable-old-shape-and-cleanup.md)
+- [Expand/contract and the translation rules](expand-contract.md)
+- [The lossless gate](lossless-gate.md)
+- [Ordinary saves, and rules across plans](ordinary-saves.md)
+- [Compiling a plan before expand](plan-compilation.md)
+- [Binding readers to a shape's definition](shape-definition-ids.md)
+- [Translating a row once per site](translate-once.md)
+- [A version floor for attempts](version-floor.md)
+
+### Cutovers and promotion
+
+- [The backlog before and after a cutover](cutover-backlog.md)
+- [The cutover protocol](cutover-protocol.md)
+- [Deciding a cutover at the target](decision-at-target.md)
+- [Delegating a cutover's decision to the target](delegated-decision.md)
+- [A failover inside a cutover](failover-in-a-cutover.md)
+- [Fencing and version stamps](fencing-and-version-stamps.md)
+- [The first cutover](first-cutover.md)
+- [Mirrored requests](mirrored-requests.md)
+- [Mirroring only to the cold shards](mirroring-per-shard.md)
+- [The pause bound on 1,000 simulated machines](pause-bound-at-scale.md)
+- [Promoting the surviving site](promotion.md)
+- [A switch under load](switch-under-load.md)
+- [Schedules for the unexplained pauses](unexplained-pauses.md)
+
+### Clients, HTTP and the command line
+
+- [Abandoned writes: resume by request id, abort before a later write](abandoned-writes.md)
+- [Import, export and other commands](bulk-commands.md)
+- [Finding a new leader from the client](client-failover.md)
+- [The client under overload and in a switch](client-overload.md)
+- [Routing around a leader that one client cannot reach](client-relay.md)
+- [The structure of the client's routing](client-routing-structure.md)
+- [Client sessions: a watermark instead of registration](client-sessions.md)
+- [What a command's result promises](command-outcomes.md)
+- [Command start-up](command-start-up.md)
+- [Exactly-once retries over HTTP](http-idempotency.md)
+- [Files that mean different things to different programs](import-dialects.md)
+- [The pause of an app server that is short of CPU](starved-client.md)
+
+### Raft, recovery and the control log
+
+- [The boot record](boot-record.md)
+- [Bootstrap guard](bootstrap-guard.md)
+- [A control node's heap](control-heap.md)
+- [Control traffic at 1,000 nodes](control-plane-scale.md)
+- [Elections under load](elections-under-load.md)
+- [Gate states and the epoch gap](gate-states-and-epoch-gap.md)
+- [A disk that hangs](hung-disk.md)
+- [Balancing leaders by request rate](leader-balance.md)
+- [A control leader that could not reach the databases kept leading](leader-without-database-routes.md)
+- [Membership changes and lost disks](membership-changes.md)
+- [Own Raft or a library](own-raft.md)
+- [Recovery from a partition](partition-recovery.md)
+- [Restart recovery](restart-recovery.md)
+- [Recreating a standby](standby-recreation.md)
+- [A restarted node warms up before it leads](warm-up-before-leadership.md)
+
+### Storage and background work
+
+- [Why background work delays requests, and how it is paced](background-pacing.md)
+- [Bulk work and the log's fsync](bulk-work-and-fsync.md)
+- [Pacing the catch-up after an outage](catch-up-pacing.md)
+- [Sections that are compressed, and move unchanged](compressed-sections.md)
+- [Resuming a site copy](copy-resume.md)
+- [Files of different ages, failed fsyncs and unreadable sectors](disk-faults.md)
+- [One durable transfer for snapshots and site copies](durable-transfer.md)
+- [Pacing that puts latency first](latency-first-pacing.md)
+- [What a migrated row costs](migration-cost.md)
+- [How backfill and purge store rows, and how they are paced](migration-layout.md)
+- [Where a migration's time goes, and what it costs requests](migration-speed.md)
+- [Pacing by what the work causes](pacing-by-cause.md)
+- [Purging by deleting files](purge-by-deletion.md)
+- [Runs that are split by key range](range-split-runs.md)
+- [The record layout](record-layout.md)
+- [One retained log for followers and the standby](retained-log.md)
+- [One write-ahead log per node](shared-log.md)
+- [Replacing RocksDB](storage-engine.md)
+- [The cost of writing rows to RocksDB](storage-write-path.md)
+- [Copying and inspecting away from the leader](work-on-followers.md)
+
+### Nodes, the network and the request path
+
+- [Limits on availability that remain](availability-limits.md)
+- [Stalls from the collector and the session table](collector-pauses.md)
+- [Holding the full load](data-path.md)
+- [The interface between the orchestrator and a database](driver-seam.md)
+- [Half-broken machines](half-broken-machines.md)
+- [Hot shards, and more than one core per node](hot-shards.md)
+- [One process per node](node-identity.md)
+- [A node's memory over time](node-memory.md)
+- [Node processes](node-processes.md)
+- [Routing around a broken link](node-relay.md)
+- [Waits on the request path](request-latency.md)
+- [Transport threading](transport-threading.md)
+- [Did the row store's write latency rise since 0.2.0?](write-latency-since-0.2.0.md)
+
+## Bugs
+
+### PostgreSQL: cutovers and routing
+
+- [Clients got errors after RESUME](pgbouncer-interrupted-login.md)
+- [Only one of several PgBouncer processes was switched](pgbouncer-processes.md)
+- [A cutover failed after its decision](postgres-both-sites-closed.md)
+- [A fault inside a cutover can leave both sites closed (open)](postgres-cutover-outage.md)
+- [A cutover reverted DDL](postgres-cutover-reverts-ddl.md)
+- [DDL just before a seal passed the catalog gate](postgres-ddl-before-seal.md)
+- [A delegated CONNECT grant failed every seal](postgres-delegated-connect.md)
+- [The primary kept a CONNECT grant to the driver's role](postgres-driver-keeps-connect.md)
+- [A session of a dropped role survived the seal](postgres-dropped-role-survives-seal.md)
+- [A failover could undo a cutover](postgres-failover-undoes-cutover.md)
+- [A leader that froze inside a seal paused writes for over 2 s](postgres-frozen-leader-pause.md)
+- [A new CONNECT grant opened the standby](postgres-grant-opens-standby.md)
+- [A lagging replica aborted each seal, with every gate open](postgres-lagging-replica-aborts-seals.md)
+- [The router left a pool paused](postgres-router-leaves-pool-paused.md)
+- [The router did not pause after a restart of PgBouncer](postgres-router-misses-pause.md)
+- [A seal reported an error for commits that had applied](postgres-seal-interrupts-commit.md)
+- [SET CONSTRAINTS blocked every seal, or failed in a read-only transaction](postgres-set-constraints-blocks-seal.md)
+- [The standby answered reads during its copy](postgres-standby-open-during-copy.md)
+- [A write at the standby reached the primary just after a seal](postgres-standby-write-after-seal.md)
+
+### PostgreSQL: failures and restores
+
+- [An abandoned copy blocked detach](postgres-abandoned-copy-blocks-detach.md)
+- [A copy of the files from before a cutover accepted writes](postgres-file-copy-accepts-writes.md)
+- [A frozen control leader's connections stopped its successor](postgres-frozen-leader-holds-connections.md)
+- [A frozen standby delayed detach by two minutes](postgres-frozen-standby-delays-detach.md)
+- [A control leader's crash stranded the copy](postgres-leader-crash-strands-copy.md)
+- [A lost standby blocked contract and detach](postgres-lost-standby-blocks-exit.md)
+- [The lost slot of one table's copy was not reported](postgres-lost-table-slot.md)
+- [A promoted replica that had missed the seal accepted writes](postgres-promoted-replica-accepts-writes.md)
+- [Refinement undid a write that cleared a field](postgres-refinement-restores-cleared-field.md)
+- [pg_restore duplicated the control row](postgres-restore-duplicates-state.md)
+- [A cutover opened a standby that had been restored from a snapshot](postgres-restored-standby.md)
+- [A failover to the target's synchronous replica lost commits](postgres-target-failover-loses-commits.md)
+
+### PostgreSQL: background work and measurements
+
+- [PgbenchIT failed beside other tests](postgres-pgbench-fails-under-load.md)
+- [With timestamptz in the key, refinement undid a cleared field](postgres-queue-key-settings.md)
+- [The database's settings broke the subscription's workers](postgres-worker-settings.md)
+
+### PostgreSQL: moves
+
+- [A PostgreSQL move could not be amended after a detach](postgres-amendment-after-detach.md)
+- [A busy table kept the copy from starting, and a rollback from finishing](postgres-busy-table-blocks-move.md)
+- [Converting a partitioned table under writes crashed PostgreSQL 18](postgres-conversion-crashes-server.md)
+- [migrate throttle did not slow the copy](postgres-copy-ignores-throttle.md)
+- [A copy kept failing on a `NOT VALID` constraint that the standby already had](postgres-copy-meets-unvalidated-constraint.md)
+- [The copy stayed at 99%, and status named no problem](postgres-copy-stops-silently.md)
+- [A move lost the settings of a role with CREATEROLE](postgres-createrole-settings.md)
+- [A database's timeouts made the copy repeat without end](postgres-database-timeouts-stop-copy.md)
+- [Routine DDL kept an epoch pending](postgres-ddl-blocks-commands.md)
+- [A cutover lost the values that DDL had written](postgres-ddl-values-lost.md)
+- [DDL during a copy stopped the move of a table with a NOT VALID constraint](postgres-deferred-constraint-stops-copy.md)
+- [A table that was dropped before its copy stopped the move](postgres-drop-during-copy.md)
+- [A cutover lost rows whose replication origin had been dropped](postgres-dropped-origin-loses-rows.md)
+- [A renamed enum label left different values at the sites](postgres-enum-rename-diverges.md)
+- [Inserts of equal rows held the verification](postgres-equal-rows-hold-verification.md)
+- [An expired row of the migrating table is not converted](postgres-expired-row-fails-conversion.md)
+- [A move changed an extension's version and owner](postgres-extension-version.md)
+- [The catalog gate reported a difference between equal schemas](postgres-false-catalog-difference.md)
+- [Verification reported a mismatch between equal tables](postgres-false-keyless-mismatch.md)
+- [A backup of the standby took the slot, and a cutover lost a commit](postgres-gap-without-heartbeats.md)
+- [The catalog gate advised DDL for the driver's own trigger](postgres-gate-advises-ddl-for-own-trigger.md)
+- [A generated column had another value at the target](postgres-generated-column-depends-on-session.md)
+- [Replacing a generated column's function changed values](postgres-generated-column-function.md)
+- [Starting a move failed the application's updates](postgres-generated-replica-identity.md)
+- [A cutover changed the value of a generated column](postgres-generated-value-differs.md)
+- [An index made the standby skip plain updates and deletes](postgres-index-hides-rows-from-stream.md)
+- [The standby deleted another row than the client had](postgres-keyless-delete-hits-other-row.md)
+- [Commit markers accumulated although a control leader ran](postgres-markers-accumulate.md)
+- [move_table_back hid a table that 0.2.0 had once contracted](postgres-move-back-after-upgrade.md)
+- [Moving a partitioned table back deadlocked with clients](postgres-move-back-deadlock.md)
+- [Moving a table back before a detach stopped the stream](postgres-move-back-stops-stream.md)
+- [Moving a contracted table back took more than SET SCHEMA](postgres-move-back.md)
+- [No move worked on PostgreSQL 17](postgres-move-on-version-17.md)
+- [A check that read the clock through two functions stopped the copy](postgres-nested-clock-check-stops-copy.md)
+- [A table created at both sites blocked the purge and the rollback](postgres-new-table-blocks-detach.md)
+- [The driver's own constraint blocked a move back](postgres-own-constraint-blocks-move-back.md)
+- [A row that changed partitions lost its new-shape values](postgres-partition-move.md)
+- [A new password stopped the stream](postgres-password-rotation.md)
+- [The remedy for a differing table did not work for the plan's own](postgres-recopy-of-plan-table.md)
+- [A slot that was dropped and created again hid a lost commit](postgres-recreated-slot.md)
+- [A gate's remedy opened a copy that had already diverged](postgres-remedy-keeps-diverged-copy.md)
+- [Writes under a replication origin never reached the target](postgres-replication-origin-writes.md)
+- [A database with over 50 relations could not move back after contract](postgres-reserved-names-block-move-back.md)
+- [Roles and settings differed after a cutover](postgres-roles-differ.md)
+- [One row stopped the conversion](postgres-row-stops-conversion.md)
+- [The schema's copy differed from the source](postgres-schema-copy-differs.md)
+- [The servers' time zones differed](postgres-server-defaults-differ.md)
+- [The standby's log got a warning at every poll](postgres-standby-log-warnings.md)
+- [A write at the standby reached the primary just after an upgrade](postgres-standby-write-after-upgrade.md)
+- [A write at the standby overwrote rows of the primary](postgres-standby-write-reaches-primary.md)
+- [A subscription stores the other site's password (open)](postgres-stored-password.md)
+- [One statement stopped the stream, and status named no problem](postgres-stream-stops-silently.md)
+- [A test's outdated replica sometimes took the standby's slot](postgres-test-replica-takes-slot.md)
+- [A time-dependent check stopped the copy](postgres-time-dependent-check-stops-copy.md)
+- [A TRUNCATE during the copy stopped the move for good](postgres-truncate-during-copy.md)
+
+### PostgreSQL: table changes and the driver
+
+- [An archive function stored another column's value](postgres-archive-function-matches-by-position.md)
+- [An audit trigger failed every insert from expand on](postgres-audit-trigger.md)
+- [An edit at baseline discarded the fields that a client had written](postgres-baseline-edit-loses-fields.md)
+- [A BEFORE trigger recorded the previous address](postgres-before-trigger-outdated-row.md)
+- [A bypass of the trigger before its version was recorded](postgres-bypass-before-first-record.md)
+- [A changed default briefly needs USAGE on its type's schema (open)](postgres-changed-default-privileges.md)
+- [A plan was refused for the driver's own trigger](postgres-check-blames-own-trigger.md)
+- [A check on the current date stops the stream](postgres-check-depends-on-time-zone.md)
+- [A column default hid the writer's shape](postgres-column-defaults.md)
+- [Column grants failed in the new shape](postgres-column-grants.md)
+- [ALTER COLUMN TYPE is refused for a column that the plan does not read](postgres-column-type-change.md)
+- [A comment made a move refuse a generated column](postgres-comment-resembles-clock-call.md)
+- [The driver took all of a server's connections](postgres-connection-exhaustion.md)
+- [`plan check` refuses some harmless functions, and a change of a split's field](postgres-conservative-plan-refusals.md)
+- [Contract deleted the value of an update with disabled triggers](postgres-contract-after-disabled-trigger.md)
+- [Contract broke another table's trigger](postgres-contract-breaks-function.md)
+- [Contract passed its gates, and every insert then failed](postgres-contract-breaks-schema-users.md)
+- [Contract never took effect with thousands of tables](postgres-contract-lock-table.md)
+- [A table that 0.2.0 contracted lacked the required field triggers](postgres-contracted-by-0.2.0.md)
+- [A default and its sequence could not be dropped together](postgres-default-dependencies.md)
+- [A default on an added column overwrote old-shape inserts](postgres-default-on-added-column.md)
+- [An application's role ran SQL as the driver](postgres-default-privileges.md)
+- [The view changed the value of a default](postgres-default-truncation.md)
+- [Deferred refinement lost fields, and contract left text unparsed](postgres-deferred-refinement.md)
+- [Contract committed although a view read a replaced column](postgres-dependent-view-in-new-schema.md)
+- [A view on the new shape blocked rollback and contract](postgres-dependent-view.md)
+- [An update of only an added column was acknowledged and dropped](postgres-direct-update-acknowledged.md)
+- [A move left a domain's check NOT VALID](postgres-domain-check-not-valid.md)
+- [A setting of the driver's role hid different time zones](postgres-driver-setting-hides-default.md)
+- [A dropped column did not get the plan's default](postgres-dropped-column-default.md)
+- [After DROP DEFAULT on the view, a new-shape insert lost its values](postgres-dropped-view-default.md)
+- [After DROP COLUMN ... CASCADE, new-version reads got the old shape](postgres-dropped-view-reads.md)
+- [Dual-shape stayed pending after a scan had restarted](postgres-dual-shape-stays-pending.md)
+- [An empty address in the main job's test](postgres-empty-address-in-a-test.md)
+- [A table partitioned by the hash of an enum was never copied](postgres-enum-hash-partitions.md)
+- [The shipped address plan was refused](postgres-example-plan-refused.md)
+- [Foreign key checks kept contract waiting](postgres-foreign-key-usage.md)
+- [A stated remedy failed every write](postgres-foreign-state-remedy.md)
+- [A seal began although a table awaited its comparison](postgres-gates-read-two-inspections.md)
+- [The plan check named harmless functions](postgres-harmless-functions.md)
+- [The new version created tables that hid existing ones](postgres-hidden-tables.md)
+- [An implicit cast depended on the session's time zone](postgres-implicit-cast.md)
+- [After contract, the owner could not create an index](postgres-index-after-contract.md)
+- [A move reordered an inheritance child's columns](postgres-inherited-column-order.md)
+- [A move lost the comment on a partition's constraint](postgres-inherited-constraint-loses-comment.md)
+- [A start was refused while a repair committed](postgres-installation-not-found.md)
+- [CREATE INDEX CONCURRENTLY lost updates of a table without a key](postgres-invalid-index-skips-updates.md)
+- [A row whose key held the jsonb value null was never refined](postgres-json-null-key.md)
+- [Renaming a key column failed writes, and emptied the queue](postgres-key-rename.md)
+- [A key update hid a lossy row from contract](postgres-key-update-hides-loss.md)
+- [A key update skipped refinement](postgres-key-update-skips-refinement.md)
+- [The table-lock gate missed index builds and prepared transactions](postgres-lock-gate-holders.md)
+- [Overlapping transactions starved a rollback](postgres-lock-starvation.md)
+- [A removed column's name bound to another table's column](postgres-name-binds-to-outer-column.md)
+- [A NOT NULL domain failed every insert](postgres-not-null-domain.md)
+- [Expand breaks a prepared SELECT * and COPY without columns](postgres-old-shape-limits.md)
+- [The owner's DDL outdated the trigger and the view](postgres-outdated-trigger.md)
+- [The database owner's pg_dump failed from the first migration on](postgres-owner-backup-fails.md)
+- [A partial save passed its guard after a write through the view](postgres-partial-save-after-view-write.md)
+- [A partial save passed its guard if the query text hid the column](postgres-partial-save-query-text.md)
+- [After a second start, an update replaced an independent value](postgres-partial-transform-restart.md)
+- [shape-quiet missed writes to partitions](postgres-partition-usage.md)
+- [A phase change committed, and then stayed pending](postgres-pending-phase-change.md)
+- [The plan check advised granting a superuser's role](postgres-plan-check-advises-superuser-grant.md)
+- [A dropped column's bytes outlive the purge on PostgreSQL](postgres-purged-bytes.md)
+- [shape-quiet counted any statement that contained the table's name](postgres-quiet-gate-word-match.md)
+- [shape-quiet missed a rare reader](postgres-rare-reader.md)
+- [The new shape was unreadable in expand and after a rollback](postgres-read-only-shape.md)
+- [A partition that was attached again kept outdated values](postgres-reattached-partition.md)
+- [Recurring reconnects held a rollback](postgres-reconnects-starve-rollback.md)
+- [After ENABLE TRIGGER, address changes missed the new shape](postgres-reenabled-trigger.md)
+- [Refinement stored a field that violated a foreign key](postgres-refinement-skips-foreign-key.md)
+- [One table's failed repair stopped another's refinement](postgres-repair-isolation.md)
+- [Renaming a replaced column fails every write (open)](postgres-replaced-column-renamed.md)
+- [A replica's snapshot from before the conversion read null](postgres-replica-snapshot-reads-null.md)
+- [Reads failed on a replica with pg_temp first in the search_path](postgres-replica-temporary-schema.md)
+- [Reserved names turned function calls into casts](postgres-reserved-name-casts.md)
+- [Triggers and functions computed with the wrong unit](postgres-reused-column-name.md)
+- [A rollback needed the lock until an upgrade had had it](postgres-rollback-before-upgrade.md)
+- [A rollback waited for pg_dump](postgres-rollback-during-dump.md)
+- [A rollback during a commit stall left the new shape writable](postgres-rollback-during-stall.md)
+- [A rolled-back table's writes kept contract waiting](postgres-rolled-back-table-usage.md)
+- [A function of the table's row type returned another column under a reused name](postgres-row-function-reused-name.md)
+- [One address stopped all refinement](postgres-row-stops-refinement.md)
+- [Functions of the row type returned other columns' values](postgres-row-type-functions.md)
+- [A trigger's row variable held other columns' values](postgres-row-variables.md)
+- [migrate rows failed on two collations](postgres-rows-with-two-collations.md)
+- [Attached and subscribed rows were never translated](postgres-rows-without-trigger.md)
+- [A new role silently used the old shape](postgres-schema-usage.md)
+- [A second attempt was checked against the first one's columns](postgres-second-attempt-outdated-columns.md)
+- [A second attempt could not replace one more column](postgres-second-attempt-refused.md)
+- [An old-shape edit shifted the fields of a split](postgres-separator-edit.md)
+- [A membership without SET stopped the reverse stream](postgres-set-role-blocks-rollback.md)
+- [A plan without operations never left expand](postgres-site-only-plan.md)
+- [A function with an SQL-standard body gave rows in the wrong shape](postgres-sql-body-function.md)
+- [An insert from a staging table stored null in an added column](postgres-staged-insert.md)
+- [The triggers missed the statement that fired them](postgres-statement-hidden-by-call-stack.md)
+- [Contract deleted values from a column of the row type](postgres-stored-row-type.md)
+- [After contract, a straggler wrote to another table](postgres-straggler-other-table.md)
+- [Contract does not refuse a straggler that uses its own view](postgres-straggler-own-view.md)
+- [After contract, a straggler wrote to a partition](postgres-straggler-partition.md)
+- [A superuser's partition kept a rollback pending, with no remedy](postgres-superuser-partition-blocks-phase.md)
+- [A rollback waited for a comparison that never came](postgres-superuser-partition-hides-remedy.md)
+- [A cutover lost a partition that was in the driver's schema](postgres-table-in-driver-schema.md)
+- [A table that was rebuilt under its name separated the shapes](postgres-table-replaced.md)
+- [VACUUM FULL gave rows another row's address](postgres-table-rewrite.md)
+- [Refinement stopped after the cutover](postgres-target-lacks-parameter-grant.md)
+- [A trigger that no inspection saw changed a verified row](postgres-transient-trigger.md)
+- [Small differences from the documented translation](postgres-translation-differences.md)
+- [Contract changed the unit that a history trigger stored](postgres-trigger-reused-name.md)
+- [An old version could truncate a partition that 0.2.0 contracted](postgres-truncate-of-retired-partition.md)
+- [A collation, a default, a setting and a later trigger were ignored](postgres-unchecked-settings.md)
+- [A move validated a check that its owner had left NOT VALID](postgres-unvalidated-check-gets-validated.md)
+- [shape-quiet took a statement's shape from its search_path alone](postgres-usage-by-search-path.md)
+- [An EXECUTE after a comment counted for the wrong shape](postgres-usage-commented-execute.md)
+- [A trigger that used TG_RELID::regclass kept shape-quiet closed](postgres-usage-generic-trigger.md)
+- [Batches and import functions took quadratic time](postgres-usage-quadratic-text.md)
+- [The owner's default of the view was lost](postgres-view-default-lost.md)
+- [SET column = DEFAULT stored null in the new shape](postgres-view-defaults.md)
+- [The catalog shows the new shape without its key and sequence](postgres-view-in-catalog.md)
+- [An old version that saved a whole row erased its address](postgres-whole-row-save.md)
+- [A textual copy of a default failed inserts, and was dropped from other tables](postgres-wrapped-defaults.md)
+- [An amendment undid an acknowledged write](postgres-write-after-amendment.md)
+- [After a discard, new-version writes reached the old shape](postgres-write-after-discard.md)
+- [SQL writes carry no epoch or request id (open)](postgres-writes-carry-no-epoch.md)
+- [Rows with another row's address could not be listed](postgres-wrong-fields-not-listed.md)
+
+### Tests, tools and measurements
+
+- [A suspected heap leak](heap-soak.md)
+- [The README's example failed on a busy machine](starved-readme-example.md)
+- [One wrong seed failed `connect`](wrong-seed.md)
+
+### Plans and translators
+
+- [The translator split addresses that have a second reading](addresses-with-a-second-reading.md)
+- [An amendment rewrote text that the old shape wrote last](amendment-after-carried-edit.md)
+- [An amendment made acknowledged values unreadable](amendment-fails-on-a-row.md)
+- [An old-shape edit filled the wrong address field](carried-edit-wrong-field.md)
+- [An old-shape write after a rollback replaced a value of the new version](conflicting-write-after-rollback.md)
+- [A save of a failed row read back another value](correcting-save-reads-back.md)
+- [A corrected row kept the values of a defective plan](correction-after-failed-amendment.md)
+- [A direction after a street or unit selected another city](direction-selects-another-city.md)
+- [A discard restored an outdated value](discard-restores-outdated-value.md)
+- [The translator split addresses whose city, region and postal code did not confirm each other](doubtful-localities.md)
+- [An edit erased the fields of a foreign address](edit-of-a-foreign-address.md)
+- [An untranslatable write removed an independent value](failed-write-removes-sibling.md)
+- [Export followed by `import --replace` erased a dropped column](import-replace-shape.md)
+- [A house number became the unit, and a province the country](lettered-street.md)
+- [A node that missed expand compiled the plan on its event loop](missed-plan-stalls-node.md)
+- [A cleared column got a value after two amendments](omitted-null-loses-its-mark.md)
+- [Contract left a row over the size limit](oversized-translated-row.md)
+- [An amendment replaced a patch that equalled the default](patch-of-a-default.md)
+- [`plan check` called a table with rows empty](plan-check-calls-table-empty.md)
+- [`cluster readdress` locked a cluster out of its PostgreSQL databases](readdress-orphans-postgres.md)
+- [The amendment after an upgrade restored a removed default](removed-default-of-0.1.0.md)
+- [A node could not start without a translator that no migration used](removed-translator-stops-node.md)
+- [A replaced plan translated later writes](replaced-plan-translates-new-rows.md)
+- [A restore that was to undo a discard repeated it](restore-repeats-discard.md)
+- [A restored shard served a replaced plan's values for a moment](restored-shard-serves-replaced-plan.md)
+- [The rollback of a cutover waited for the backfill of an amendment](rollback-after-amendment.md)
+- [A second attempt with a further output lost the old value](second-attempt-adds-output.md)
+- [A second attempt changed what a client wrote to a renamed column](second-attempt-after-rename.md)
+- [A rollback did not supersede a pending amendment](superseded-amendment.md)
+- [A write destroyed another column of its transform](transform-independent-columns.md)
+- [A patch to null erased an independent value](transform-with-a-null-shape.md)
+- [A rolled-back plan refused a valid old-shape write](untranslated-mark-read-late.md)
+
+### Cutovers and promotion
+
+- [An overload of 2 s let a rollback skip the `mirror` gate](brief-overload-skips-mirror-gate.md)
+- [A command after a pause waited for the paused work](command-after-pause.md)
+- [A lost target took the control log with it](decision-at-source.md)
+- [A switch back evicted absent sessions, and stopped the shard's nodes](eviction-after-switch-back.md)
+- [Import skipped its shape check after a rollback](import-after-rollback.md)
+- [With a large schema, every cutover was aborted](large-schema-aborts-cutover.md)
+- [A link cut at the decision leaves no writable site](link-cut-at-decision.md)
+- [The status advised replacing running nodes after a cutover](node-add-advice-after-cutover.md)
+- [A target that stalls after the decision breaks the 2 s bound](overload-breaks-pause-bound.md)
+- [A rollback after a pause waited for a site copy without end](paused-copy-blocks-rollback.md)
+- [The runbook had no remedy for store nodes restored from before a cutover](restore-from-before-a-cutover-has-no-remedy.md)
+- [Slow disks aborted every rollback that would leave them](rollback-from-slow-disks.md)
+- [A seal and a loss fence last while the control log has no majority](seal-and-fence-without-control.md)
+- [A cutover sealed just after the target had lost its control quorum](seal-without-control-quorum.md)
+- [A rollback could not leave disks that need over 1.5 s for a commit](slow-disk-rollback-pause.md)
+- [A shard accepts the previous epoch while the next is pending](staleness-per-shard.md)
+
+### Clients, HTTP and the command line
+
+- [Blocked callbacks stopped all futures](blocked-callbacks.md)
+- [`cancel` on a stage returned true for an applied write](cancel-of-a-stage.md)
+- [Concurrent batches exhausted direct memory](client-frame-memory.md)
+- [A repeated rollback ran again after 1,100 other commands](forgotten-command-id.md)
+- [One fast clock stopped a shard's keyed writes](future-session-bytes.md)
+- [HTTP conditions and parameters were misread or ignored](http-conditions-and-parameters.md)
+- [HTTP input without a token exhausted the heap](http-input-memory.md)
+- [A reset connection released the memory that its request still held](http-reset-requests.md)
+- [An `Idempotency-Key` depended on the spelling of values](idempotency-key-spelling.md)
+- [A new write got an unknown outcome](idle-session-eviction.md)
+- [Import confused two columns whose names differ in case](import-column-case.md)
+- [Empty cells erased unparsed text written during an import](import-erases-newer-text.md)
+- [An import of one column stopped on large rows](import-large-rows.md)
+- [Import misread six kinds of file](import-misread-files.md)
+- [Import refused ordinary files](import-ordinary-files.md)
+- [A restore stopped at a row with unparsed text](import-over-unparsed-text.md)
+- [Import stored R's missing values as text](import-r-missing-values.md)
+- [A lagging gateway refused a valid write](lagging-gateway.md)
+- [The dashboard showed "Live" and "Rows 0" during an outage](misleading-status.md)
+- [A different command with a known id was reported as done](reused-command-id.md)
+- [Keyed HTTP writes exhausted the heap](session-memory.md)
+- [A timed-out write overwrote another client's later write](write-deadlines.md)
+
+### Raft, recovery and the control log
+
+- [A replica of an abandoned log gave clients its epoch](abandoned-replica-spreads-its-epoch.md)
+- [A disk from an abandoned log rejoined its group](abandoned-standby-log.md)
+- [A site that was lost with control votes ended every command](control-log-recovery.md)
+- [The `control-quorum` gate blamed valid certificates](control-quorum-blames-certificates.md)
+- [A control state over 16 MiB stopped each leader that sent it](control-snapshot-size.md)
+- [One dead and one restarted replica of three stop their group](dead-and-restarted-replica.md)
+- [A drained control node was reported as down](drained-control-node.md)
+- [The control voters could not move away from slow disks](election-on-slow-disks.md)
+- [A client kept sending to a site that was switched off](fallback-epoch-timeout.md)
+- [Former voters on old disks resumed beside their successors](former-voters-resume.md)
+- [One failure per site stopped the control log during the voters' move](joint-consensus.md)
+- [No election succeeded over a link of 280 ms](long-link-election.md)
+- [A lost standby blocked every exit](lost-standby-detach.md)
+- [A node that missed an epoch kept the old one while the control nodes were down](missed-epoch-without-control.md)
+- [The client failed on Spring Boot 3.5](netty-of-spring-boot.md)
+- [A command succeeded with its epoch still pending](pending-epoch-result.md)
+- [A node got a whole snapshot from a leader that was built during its outage](rebuilt-leader-sends-snapshot.md)
+- [The control log's recovery accepted a log that lacked epochs](recovery-accepted-missing-epochs.md)
+- [The control log's recovery ignored a database of 0.2.0](recovery-ignored-postgres-of-0.2.0.md)
+- [The control log's recovery dropped a handover that the shards held](recovery-ignores-silent-shards.md)
+- [The control log's recovery refused a primary that was serving](recovery-refused-for-serving-primary.md)
+- [A recreated standby waited for all its voters](recreated-standby-needs-all-voters.md)
+- [After a host's outage, two replicas of a shard stayed on one host](replicas-share-a-host.md)
+- [A fault of only the replication connection stopped a stream](replication-connection-fault.md)
+- [The standby's control nodes kept a log that a restore had discarded](restored-control-log.md)
+- [A restored control log held an outdated membership](restored-control-membership.md)
+- [Restored control nodes did not hear later shard leaders](restored-control-unknown-leaders.md)
+- [Files of 0.1.0 of different ages](restored-files-of-0.1.0.md)
+- [No command ran again after the shards took a discarded epoch](restored-log-lacks-the-shards-epoch.md)
+- [Two backups of 0.1.0 stopped a shard](restored-majority-of-0.1.0.md)
+- [A restored peer hid that files of 0.1.0 were restored](restored-peer-hides-restart.md)
+- [The standby of a restored primary dropped new writes](restored-primary-diverges.md)
+- [Shards restored in mid-migration skipped their backfill](restored-primary-skips-backfill.md)
+- [A restored primary took a contract without its backfill](restored-primary-skips-contract.md)
+- [A restored primary skipped a purge](restored-primary-skips-purge.md)
+- [A restored shard's purge met rows that the contract's gates had refused](restored-purge-skips-gates.md)
+- [A restored standby served beside the primary](restored-standby-serves.md)
+- [A site's only control node could not be replaced](sole-control-voter-cannot-be-replaced.md)
+- [A sole voter on an old disk asked nobody](sole-voter-on-an-old-disk.md)
+- [Most of a standby's machines could not be replaced](standby-machine-replacement.md)
+- [A new cluster recreated its healthy standbys](standby-recreated-at-first-start.md)
+- [An expired store certificate passed the gates](store-certificate-gate.md)
+- [A new control leader reported a cutover as done before the voters moved](success-before-voters-move.md)
+- [`node trust-disk` on an old disk lost writes](trusted-old-disk.md)
+- [A control node that had never started blocked the voters' move](unstarted-control-node.md)
+
+### Storage and background work
+
+- [A standby kept writes that a restore of the primary had discarded](backup-during-a-site-copy.md)
+- [Detach abandoned the only copy](detach-abandons-only-copy.md)
+- [A detached site kept the purged columns](detached-site-keeps-purged-columns.md)
+- [`Row.encode()` skipped validation](encoded-row-validation.md)
+- [The status reported a waiting erasure with nothing to erase](false-waiting-erasure.md)
+- [A hung device for `rows/` stalled the migration](hung-row-device.md)
+- [A standby follower that missed a part of a site copy repeated it](late-follower-repeats-copy.md)
+- [A power loss before a new cluster's first fsync stopped a shard permanently](power-loss-before-first-fsync.md)
+- [A slow backfill step exhausted the heap](rewrite-step-heap.md)
+- [A large default made one backfill step produce hundreds of megabytes](rewrite-step-output.md)
+- [One scan stopped two of a shard's three nodes](scan-page-bytes.md)
+- [A slow scan page timed out](scan-page-time.md)
+- [A snapshot during a backfill put a replica on disk three times](snapshot-during-backfill.md)
+- [A node that had been paused refused snapshots for 5 s](stale-inbound-snapshot.md)
+- [A rate cap filled disks that the gate had approved](throttle-fills-disks.md)
+- [On a slow link, a site copy restarted without progress](transfer-on-a-slow-link.md)
+- [A snapshot or site copy repeated without end](transfer-outlasts-log.md)
+- [A restart just after the upgrade replaced undamaged rows](upgrade-restart-replaces-rows.md)
+
+### Nodes, the network and the request path
+
+- [An advance to contract dropped a waiting start, and succeeded](advance-replaces-start.md)
+- [After a bundle was copied again, no command could stop its nodes](bundle-hides-running-nodes.md)
+- [Concurrent additions of a node all succeeded](concurrent-node-add.md)
+- [The status called a congested link broken](congested-link-reported-broken.md)
+- [A damaged file stopped a running node until someone started it](damage-stops-running-node.md)
+- [A damaged `identity.json` stopped a node at every start](damaged-identity-file.md)
+- [A drain during an outage of the link repeated the site copy](drain-during-an-outage.md)
+- [Incomplete TLS handshakes exhausted direct memory](handshake-memory.md)
+- [A hot shard's writes stopped yielding to its neighbors](hot-shard-delays-neighbors.md)
+- [An invalid port stopped every control leader](invalid-node-address.md)
+- [A keyed DELETE applied twice across the upgrade](keyed-delete-across-upgrade.md)
+- [Every node had the operator's privileges](node-privileges.md)
+- [Seven defects in widen_integer and in moved slots](outdated-copies-and-consumers.md)
+- [An overloaded leader dropped all relayed requests](relay-under-overload.md)
+- [A client without a direct route resumed 1 s after a partition](relay-wait-after-heal.md)
+- [Broken links kept the control-quorum gate closed](relayed-connection-probe.md)
+- [A removed node kept running, and the next one got its ports](removed-node-keeps-its-ports.md)
+- [A crash loses a node's last request counts](request-counts-after-crash.md)
+- [A node in a restart loop kept `verification` closed](restart-loop-blocks-verification.md)
+- [A slow node got no group back for longer than 30 s](slow-node-hold.md)
+- [A stop returned before the node had exited](stop-returns-before-exit.md)
+- [A JDK update changed derived values](time-zone-update.md)
+- [A clock offset ended a command's timeout early](timeout-clock-offset.md)
+- [A request's text forged a log line, or filled the history](unchecked-request-text.md)

@@ -1,0 +1,281 @@
+package io.twoshape.postgres.ddl;
+
+import com.google.common.collect.Maps;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.postgres.replication.DdlLock;
+import io.twoshape.postgres.replication.HeartbeatWriter;
+import io.twoshape.postgres.replication.SchemaDump;
+import io.twoshape.postgres.replication.StandbyObserver;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.ShardTerm;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats at the standby what a job has done to partitions at the primary. The subscription then
+ * copies the rows of a new one. The stream addresses a partition by its name, so it may need a
+ * creation or a detach to go on, whereas a drop or an attach must follow its earlier writes.
+ */
+public final class PartitionFollower extends Reconciler {
+  /** A job may add indexes and grants in later transactions, or change the standby itself. */
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
+
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration LAG_TIMEOUT = Duration.ofSeconds(10);
+  private static final String RUN_SCRIPT = "SELECT twoshape.run_script(?)";
+  private static final String SHARE_ID =
+      "SELECT twoshape.write_followed_tables(pg_catalog.jsonb_build_object(?::text, ?::text)); ";
+
+  /** A row of list_partition_states(). */
+  private record Table(
+      String name,
+      String rootName,
+      String placement,
+      List<String> checkNames,
+      boolean isFollowed,
+      boolean isPublished,
+      @Nullable String sharedId) {}
+
+  /** One name's tables, which differ. */
+  private record Difference(String name, @Nullable Table original, @Nullable Table copy) {
+    /** The primary publishes a table first, so an unpublished one has replaced the original. */
+    boolean isCopyObsolete() {
+      return copy != null
+          && (original == null
+              || (copy.isPublished() && !original.isPublished())
+              || (copy.sharedId() != null
+                  && original.sharedId() != null
+                  && !copy.sharedId().equals(original.sharedId())));
+    }
+  }
+
+  private Map<String, Long> firstSeenNanos = Map.of();
+
+  public PartitionFollower(ShardTerm term) {
+    super(term, Duration.ofMinutes(2));
+  }
+
+  @Override
+  protected Duration runStep(Orders orders) throws InterruptedException {
+    Epoch epoch = orders.epoch();
+    if (!epoch.replicating() || epoch.sealed() || !hasStream(epoch.primarySite().getOther())) {
+      return IDLE_DELAY;
+    }
+    if (listDifferences(epoch).isEmpty()) {
+      firstSeenNanos = Map.of();
+      return IDLE_DELAY;
+    }
+    var _ = DdlLock.tryExcludingFiles(getSession(epoch.primarySite()), () -> followTables(epoch));
+    return INTERVAL;
+  }
+
+  /** The copy of one table may be waiting for its detach, so this asks for less than streaming. */
+  private boolean hasStream(Site standbySite) {
+    return getSession(standbySite)
+        .queryBoolean(
+            "SELECT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = to_regclass('twoshape.heartbeats') AND srsubstate = 'r')");
+  }
+
+  private void followTables(Epoch epoch) throws InterruptedException {
+    Site primarySite = epoch.primarySite();
+    SqlSession primary = getSession(primarySite);
+    SqlSession standby = getSession(primarySite.getOther());
+    StandbyObserver observer =
+        new StandbyObserver(term.shard(), primarySite.getOther(), primary, standby);
+    if (!observer.hasCopy() || observer.findPendingTransaction().isPresent()) {
+      return;
+    }
+    List<Difference> differences = selectSettled(listDifferences(epoch));
+    if (differences.isEmpty()) {
+      return;
+    }
+    List<String> failures = new ArrayList<>();
+    for (Difference each : differences) {
+      if (each.copy() != null) {
+        String function = each.isCopyObsolete() ? "retire_partition" : "detach_partition";
+        changeStandby(
+            epoch, each, failures, "SELECT twoshape." + function + "(?::regclass)", each.name());
+      }
+    }
+    for (Difference each : differences) {
+      if (each.copy() == null) {
+        createTable(epoch, each, failures);
+      }
+    }
+    Map<Difference, String> scripts =
+        Maps.toMap(differences, each -> formatFinalScript(primary, each));
+    // This also shows that the primary is no restored server, which would lack the dropped rows.
+    try {
+      HeartbeatWriter.awaitReplication(primarySite, primary, standby, LAG_TIMEOUT);
+    } catch (DatabaseException e) {
+      createPlaceholders(epoch);
+      throw failures.isEmpty() ? e : new DatabaseException(failures.getFirst());
+    }
+    if (standby.queryBoolean("SELECT copy_failure IS NOT NULL FROM twoshape.control")) {
+      return;
+    }
+    scripts.forEach((each, script) -> changeStandby(epoch, each, failures, RUN_SCRIPT, script));
+    if (!failures.isEmpty()) {
+      throw new DatabaseException(failures.getFirst());
+    }
+  }
+
+  /**
+   * A job may have renamed, written and dropped a partition between two steps, so that only the
+   * stream has its last name. A later step drops the placeholder as an obsolete copy.
+   */
+  private void createPlaceholders(Epoch epoch) {
+    Site primarySite = epoch.primarySite();
+    for (RelationMessage table :
+        getSession(primarySite)
+            .queryRows(
+                "SELECT twoshape.list_dropped_relations(?)",
+                row -> RelationMessage.parseMessage(row.getBytes(1)),
+                term.shard().formatSlotName(primarySite))) {
+      getSession(primarySite.getOther())
+          .execute(
+              "SELECT twoshape.disable_event_triggers(), twoshape.create_placeholder(?, ?, ?); "
+                  + term.formatCommand(epoch),
+              table.schemaName(),
+              table.tableName(),
+              table.columnNames());
+    }
+  }
+
+  private static String formatFinalScript(SqlSession primary, Difference difference) {
+    return difference.isCopyObsolete()
+        ? "DROP TABLE IF EXISTS " + difference.name()
+        : primary
+            .queryTexts(
+                "SELECT coalesce(twoshape.format_partition_script(to_regclass(?)), '')",
+                difference.name())
+            .getFirst();
+  }
+
+  private void createTable(Epoch epoch, Difference difference, List<String> failures)
+      throws InterruptedException {
+    try {
+      String script =
+          SchemaDump.dumpDetachedTable(getSession(epoch.primarySite()), difference.name());
+      // The dump changes session settings.
+      runWithoutTimeout(
+          epoch.primarySite().getOther(),
+          session ->
+              session.execute(
+                  RUN_SCRIPT + "; " + SHARE_ID + term.formatCommand(epoch),
+                  "SELECT twoshape.disable_event_triggers(); " + script,
+                  difference.name(),
+                  Objects.requireNonNull(difference.original()).sharedId()));
+    } catch (DatabaseException e) {
+      failures.add(describeFailure(difference, e));
+    }
+  }
+
+  private void changeStandby(
+      Epoch epoch, Difference difference, List<String> failures, String sql, String parameter) {
+    try {
+      // The fence comes last, so that no command waits for a table's scan.
+      getSession(epoch.primarySite().getOther())
+          .execute(
+              "SELECT twoshape.disable_event_triggers(); " + sql + "; " + term.formatCommand(epoch),
+              parameter);
+    } catch (DatabaseException e) {
+      failures.add(describeFailure(difference, e));
+    }
+  }
+
+  private static String describeFailure(Difference difference, DatabaseException error) {
+    return "the standby cannot follow partition " + difference.name() + ": " + error.getMessage();
+  }
+
+  private List<Difference> selectSettled(List<Difference> differences) {
+    long nowNanos = System.nanoTime();
+    Map<String, Long> previous = firstSeenNanos;
+    firstSeenNanos =
+        Maps.toMap(
+            differences.stream().map(Difference::name).toList(),
+            name -> previous.getOrDefault(name, nowNanos));
+    return differences.stream()
+        .filter(
+            each ->
+                nowNanos - previous.getOrDefault(each.name(), nowNanos) >= SETTLE_TIME.toNanos())
+        .toList();
+  }
+
+  private List<Difference> listDifferences(Epoch epoch) {
+    // The standby is read first, because it publishes a table after the primary has.
+    Map<String, Table> copies = readTables(epoch.primarySite().getOther(), false);
+    Map<String, Table> originals = readTables(epoch.primarySite(), true);
+    shareIds(epoch, originals, copies);
+    List<Difference> differences = new ArrayList<>();
+    copies.forEach(
+        (name, copy) -> {
+          if (copy.isFollowed() && !originals.containsKey(name)) {
+            differences.add(new Difference(name, null, copy));
+          }
+        });
+    originals.forEach(
+        (name, original) -> {
+          Difference difference = new Difference(name, original, copies.get(name));
+          Table root = originals.get(original.rootName());
+          // DDL on a partitioned table itself is the operator's.
+          boolean hasRoot =
+              copies.containsKey(original.rootName()) || (root != null && root.isFollowed());
+          if (hasRoot && isOutdated(difference, original)) {
+            differences.add(difference);
+          }
+        });
+    return differences;
+  }
+
+  /** Pairs the tables that a file or the operator has created at both sites. */
+  private void shareIds(Epoch epoch, Map<String, Table> originals, Map<String, Table> copies) {
+    copies.forEach(
+        (name, copy) -> {
+          Table original = originals.get(name);
+          if (copy.sharedId() == null && original != null && original.sharedId() != null) {
+            getSession(epoch.primarySite().getOther())
+                .execute(SHARE_ID + term.formatCommand(epoch), name, original.sharedId());
+          }
+        });
+  }
+
+  private static boolean isOutdated(Difference difference, Table original) {
+    Table copy = difference.copy();
+    if (copy == null) {
+      return original.isFollowed();
+    }
+    return (original.isFollowed() || copy.isFollowed())
+        && (difference.isCopyObsolete()
+            || !original.placement().equals(copy.placement())
+            || !copy.checkNames().containsAll(original.checkNames()));
+  }
+
+  private Map<String, Table> readTables(Site site, boolean isPrimary) {
+    Map<String, Table> tables = new LinkedHashMap<>();
+    getSession(site)
+        .queryRows(
+            "SELECT twoshape.record_partitions(?); SELECT * FROM twoshape.list_partition_states()",
+            row ->
+                new Table(
+                    row.getString(1),
+                    row.getString(2),
+                    row.getString(3),
+                    SqlSession.readTexts(row, 4),
+                    row.getBoolean(5),
+                    row.getBoolean(6),
+                    row.getString(7)),
+            isPrimary)
+        .forEach(table -> tables.put(table.name(), table));
+    return tables;
+  }
+}

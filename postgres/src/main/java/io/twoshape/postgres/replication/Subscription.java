@@ -1,0 +1,66 @@
+package io.twoshape.postgres.replication;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.catalog.ServerVersion;
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
+import io.twoshape.postgres.check.Trial;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Shard;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The definition of the subscription through which the other site reads site {@code publisher}. */
+record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sessions) {
+  /** A failed connection, one that the publisher accepts without its password, and a timeout. */
+  private static final Set<String> CONNECTION_STATES = Set.of("08006", "2F003", "57014");
+
+  /** Without {@code hasTimeout}, the publisher keeps a subscriber that does not answer. */
+  String formatConnection(boolean hasTimeout) {
+    DatabaseUrl url = shard.getUrl(publisher);
+    return url.formatSubscriberConnectionString()
+        + url.findPassword()
+            .map(password -> " " + DatabaseUrl.formatSetting("password", password))
+            .orElse("")
+        + " options='-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0"
+        + (ServerVersion.readVersion(sessions.apply(publisher)).hasTransactionTimeout()
+            ? " -c transaction_timeout=0"
+            : "")
+        + (hasTimeout ? "" : " -c wal_sender_timeout=0")
+        + " -c idle_session_timeout=0 -c row_security=off'";
+  }
+
+  /** With origin = none, a change that arrived from the other site is not sent back. */
+  String formatCreation() {
+    // The subscriber passes this option to the publisher, for the slot of each table that it
+    // copies.
+    boolean hasFailoverSlots =
+        ServerVersion.readOlderVersion(sessions.apply(Site.A), sessions.apply(Site.B))
+            .hasFailoverSlots();
+    return "CREATE SUBSCRIPTION twoshape CONNECTION %s PUBLICATION twoshape WITH (create_slot = false, slot_name = %s, copy_data = false, origin = none, streaming = off, run_as_owner = %s%s);"
+        .formatted(
+            Sql.quoteText(formatConnection(true)),
+            Sql.quoteText(shard.formatSlotName(publisher)),
+            StreamEndpoint.hasForcedRowSecurity(sessions.apply(publisher)),
+            hasFailoverSlots ? ", failover = true" : "");
+  }
+
+  /** Lets the subscriber's server connect, with its own network and files, and undoes that. */
+  List<Finding> listConnectionFindings() {
+    SqlSession subscriber = sessions.apply(publisher.getOther());
+    String creation =
+        "CREATE SUBSCRIPTION twoshape_trial CONNECTION %s PUBLICATION twoshape_trial WITH (create_slot = false, slot_name = NONE, enabled = false, copy_data = false)"
+            .formatted(Sql.quoteText(formatConnection(true)));
+    return Trial.findFailure(subscriber, creation)
+        .filter(failure -> CONNECTION_STATES.contains(failure.sqlState()))
+        .map(
+            failure ->
+                Check.SUBSCRIPTION_CONNECTION.createFinding(
+                    shard.getUrl(publisher), failure.message()))
+        .stream()
+        .toList();
+  }
+}

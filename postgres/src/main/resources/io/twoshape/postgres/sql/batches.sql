@@ -1,0 +1,32 @@
+-- What conversion and verification need to process a range of rows in one statement.
+
+-- Returns the statement's row, or null if it fails. The caller then processes the rows singly, and the error, which may
+-- quote a value, stays out of the server's log.
+CREATE OR REPLACE FUNCTION twoshape.try_statement(statement text, parameters text[]) RETURNS record
+LANGUAGE plpgsql AS $$
+DECLARE
+  result record;
+BEGIN
+  EXECUTE statement INTO result USING parameters;
+  RETURN result;
+EXCEPTION WHEN OTHERS THEN
+  RETURN NULL;
+END $$;
+
+-- Returns the table through which the driver can update a leaf. Another role's partition is accessible only through
+-- its root.
+CREATE OR REPLACE FUNCTION twoshape.get_accessible_table(leaf_id oid) RETURNS regclass LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT CASE WHEN pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE') THEN oid
+                      ELSE coalesce(pg_partition_root(oid), oid) END
+          FROM pg_class WHERE oid = leaf_id);
+END $$;
+
+-- Returns whether the table has the driver's row trigger, and an update in this session fires none of the application.
+CREATE OR REPLACE FUNCTION twoshape.accepts_final_values(table_id regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN twoshape.find_disabled_trigger(table_id) IS NULL AND NOT EXISTS (
+    SELECT FROM twoshape.list_partition_tree(table_id) AS relation JOIN pg_trigger ON tgrelid = relation
+    WHERE NOT tgisinternal AND tgname !~ 'twoshape_'
+      AND tgenabled::text IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END));
+END $$;

@@ -1,0 +1,1 @@
+'the standby has commits that the primary has lost'

@@ -1,0 +1,98 @@
+-- Makes the standby's partitions follow the primary's. See PartitionFollower.
+
+-- A detached partition is still followed, because its job usually archives or drops it later.
+-- The primary gives each an id, which its copy shares, because a job can pass a name from one table to another.
+CREATE OR REPLACE FUNCTION twoshape.record_partitions(is_primary boolean) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO twoshape.followed_tables (table_id)
+  SELECT oid FROM pg_class WHERE oid >= 16384 AND relispartition AND relkind IN ('r', 'p')
+  EXCEPT SELECT table_id FROM twoshape.followed_tables ON CONFLICT DO NOTHING;
+  UPDATE twoshape.followed_tables SET shared_id = gen_random_uuid() WHERE is_primary AND shared_id IS NULL;
+$$;
+
+-- At the primary, returns the shared ids by table name.
+CREATE OR REPLACE FUNCTION twoshape.read_followed_tables() RETURNS jsonb LANGUAGE sql AS $$
+  SELECT twoshape.record_partitions(true);
+  SELECT coalesce(jsonb_object_agg(name, shared_id), '{}')
+  FROM twoshape.followed_tables JOIN twoshape.user_relations ON oid = table_id;
+$$;
+
+CREATE OR REPLACE FUNCTION twoshape.write_followed_tables(shared_ids jsonb) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO twoshape.followed_tables
+  SELECT oid, value::uuid FROM jsonb_each_text(shared_ids) JOIN twoshape.user_relations ON name = key
+  ON CONFLICT (table_id) DO UPDATE SET shared_id = excluded.shared_id
+$$;
+
+-- At the primary, returns the pgoutput messages that describe a dropped partition to a stream that has stopped.
+-- Such a message starts with 'R' and the table's id (4).
+CREATE OR REPLACE FUNCTION twoshape.list_dropped_relations(stream_name text) RETURNS SETOF bytea LANGUAGE sql AS $$
+  SELECT DISTINCT data
+  FROM (SELECT slot_name FROM pg_replication_slots WHERE slot_name = stream_name AND NOT active OFFSET 0) AS slots,
+    pg_logical_slot_peek_binary_changes(
+      slot_name, NULL, 500000, 'proto_version', '1', 'publication_names', 'twoshape', 'origin', 'none')
+  WHERE substr(data, 1, 5) IN (
+    SELECT 'R'::bytea || oidsend(table_id) FROM twoshape.followed_tables
+    WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = table_id))
+$$;
+
+-- The stream skips the writes to a table outside its subscription, but only if that table exists with their columns.
+CREATE OR REPLACE FUNCTION twoshape.create_placeholder(schema_name text, table_name text, column_names text[])
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  name constant text := format('%I.%I', schema_name, table_name);
+BEGIN
+  IF to_regclass(name) IS NULL THEN
+    EXECUTE format('CREATE TABLE %s (%s)', name,
+                   (SELECT string_agg(quote_ident(each) || ' text', ', ') FROM unnest(column_names) AS each));
+    INSERT INTO twoshape.followed_tables VALUES (name::regclass, gen_random_uuid());
+  END IF;
+END $$;
+
+-- The constraints that a table does not inherit. A concurrent detach adds one.
+CREATE OR REPLACE FUNCTION twoshape.list_own_checks(table_id oid) RETURNS jsonb LANGUAGE sql AS $$
+  SELECT coalesce(jsonb_object_agg(conname, twoshape.format_constraint(oid)), '{}') FROM pg_constraint
+  WHERE conrelid = table_id AND contype = 'c' AND coninhcount = 0 AND conname !~ '^twoshape_'
+$$;
+
+-- A parent precedes its partitions. The placement is empty for a table that is no partition.
+CREATE OR REPLACE FUNCTION twoshape.list_partition_states() RETURNS TABLE (
+  table_name text, root_name text, placement text, check_names text[], is_followed boolean, is_published boolean,
+  shared_id uuid
+) LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT name, coalesce(pg_partition_root(oid), oid::regclass)::text,
+    coalesce(inhparent::regclass || ' ' || pg_get_expr(relpartbound, oid), ''),
+    ARRAY(SELECT jsonb_object_keys(twoshape.list_own_checks(oid)) WHERE table_id IS NOT NULL AND NOT relispartition),
+    table_id IS NOT NULL OR relispartition, twoshape.is_published(oid), shared_id
+  FROM twoshape.user_relations JOIN pg_class USING (oid, relkind) LEFT JOIN twoshape.followed_tables ON table_id = oid
+    LEFT JOIN pg_inherits ON inhrelid = oid AND relispartition
+  WHERE relkind IN ('r', 'p') ORDER BY (SELECT count(*) FROM pg_partition_ancestors(oid)), name
+$$;
+
+-- At the primary, returns the script that gives the standby's table the same parent, bounds and checks.
+CREATE OR REPLACE FUNCTION twoshape.format_partition_script(table_id regclass) RETURNS text LANGUAGE sql STRICT
+${row-text-settings} AS $$
+  SELECT format('SELECT twoshape.detach_partition(%1$L), twoshape.match_checks(%1$L, %2$L);',
+                table_id, twoshape.list_own_checks(table_id))
+    || coalesce((
+      SELECT format('ALTER TABLE %s ATTACH PARTITION %s %s', inhparent::regclass, table_id,
+                    pg_get_expr(relpartbound, oid))
+      FROM pg_class JOIN pg_inherits ON inhrelid = oid WHERE oid = table_id AND relispartition), '')
+$$;
+
+CREATE OR REPLACE FUNCTION twoshape.detach_partition(table_id regclass) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.run_script(format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, table_id))
+  FROM pg_class JOIN pg_inherits ON inhrelid = oid WHERE oid = table_id AND relispartition
+$$;
+
+-- Adds the checks that the table lacks.
+CREATE OR REPLACE FUNCTION twoshape.match_checks(table_id regclass, expected_checks jsonb) RETURNS void
+LANGUAGE sql AS $$
+  SELECT twoshape.run_script(value) FROM jsonb_each_text(expected_checks)
+  WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_id AND conname = key)
+$$;
+
+-- Frees the bounds and the index names of a table that the stream may still write, before it is dropped.
+CREATE OR REPLACE FUNCTION twoshape.retire_partition(table_id regclass) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.detach_partition(table_id);
+  SELECT twoshape.run_script(format('ALTER INDEX %s RENAME TO twoshape_%s', oid::regclass, oid))
+  FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = table_id AND relname !~ '^twoshape_';
+$$;

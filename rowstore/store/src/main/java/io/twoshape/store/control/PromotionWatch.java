@@ -1,0 +1,144 @@
+package io.twoshape.store.control;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Promotions;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.protocol.ShardMap;
+import io.twoshape.store.shard.ShardContext;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Collects the promotions that a store node hears of, and confirms after each start that its site
+ * has not been deposed meanwhile.
+ *
+ * <p>The operator stops the lost site only after every surviving shard is prepared. So an answer
+ * from a shard of the other site that is not prepared proves that any later promotion must first
+ * stop this process. A confirmed node of the same site passes that proof on.
+ */
+public final class PromotionWatch {
+  private static final long NO_NONCE = 0;
+
+  private final NodeInfo self;
+  private final Network network;
+  private final Supplier<ShardMap> shardMaps;
+  private final Supplier<List<ShardContext>> replicas;
+  private final Runnable onChanged;
+  private final RandomGenerator random;
+  private Promotions known = Promotions.NONE;
+  private long nonce = NO_NONCE;
+  private boolean confirmed;
+
+  public PromotionWatch(
+      NodeInfo self,
+      EventLoop loop,
+      Network network,
+      Supplier<ShardMap> shardMaps,
+      Supplier<List<ShardContext>> replicas,
+      Runnable onChanged) {
+    this.self = self;
+    this.network = network;
+    this.shardMaps = shardMaps;
+    this.replicas = replicas;
+    this.onChanged = onChanged;
+    random = loop.getRandom();
+    loop.scheduleRepeating(ControlLink.HEARTBEAT_INTERVAL, this::queryPeers);
+  }
+
+  public Promotions getKnownPromotions() {
+    return known;
+  }
+
+  public boolean isConfirmed() {
+    return confirmed;
+  }
+
+  /** Without a standby, no other site can be promoted. */
+  public void onEpoch(Epoch announced) {
+    known = known.addAll(announced.promotions());
+    confirmed |= !announced.replicating();
+    if (!confirmed && nonce == NO_NONCE) {
+      sendQueries();
+    }
+  }
+
+  /** Takes the operator's word in place of the other site's. */
+  public void confirmSite() {
+    confirmed = true;
+    onChanged.run();
+  }
+
+  public void onMessage(int senderId, ControlMessage.SiteMessage message) {
+    boolean changed = !known.containsAll(message.promotions());
+    known = known.addAll(message.promotions());
+    switch (message) {
+      case ControlMessage.SiteQuery query -> answerQuery(senderId, query);
+      case ControlMessage.SiteReply reply -> {
+        changed |= !confirmed && reply.nonce() == nonce;
+        confirmed |= reply.nonce() == nonce;
+      }
+    }
+    if (changed) {
+      onChanged.run();
+    }
+  }
+
+  /** A fenced node keeps asking, so that the other site learns of a conflicting promotion. */
+  private void queryPeers() {
+    addStoredPromotions();
+    if ((!confirmed && nonce != NO_NONCE)
+        || replicas.get().stream().anyMatch(ShardContext::isFenced)) {
+      sendQueries();
+    }
+  }
+
+  private void sendQueries() {
+    nonce = nonce == NO_NONCE ? random.nextLong(1, Long.MAX_VALUE) : nonce;
+    var query = new ControlMessage.SiteQuery(nonce, known);
+    shardMaps
+        .get()
+        .listShardPeers(self)
+        .forEach(peerId -> network.send(peerId, ControlMessage.PROTOCOL, query));
+  }
+
+  private void addStoredPromotions() {
+    for (ShardContext replica : replicas.get()) {
+      known =
+          known
+              .addAll(replica.state().getCommittedEpoch().promotions())
+              .addAll(replica.state().getPromotion().heard());
+    }
+  }
+
+  private void answerQuery(int senderId, ControlMessage.SiteQuery query) {
+    if (shardMaps.get().getNodeIds(NodeInfo.Role.STORE, self.site()).contains(senderId)) {
+      if (confirmed) {
+        sendReply(senderId, query);
+      }
+      return;
+    }
+    // A deposed leader may not know that its shard is prepared.
+    replicas.get().stream()
+        .filter(replica -> replica.group().getLeaderId() == self.id())
+        .findFirst()
+        .ifPresent(
+            replica ->
+                replica
+                    .group()
+                    .confirmRead(
+                        leading -> {
+                          if (leading && !replica.state().getPromotion().isPrepared()) {
+                            sendReply(senderId, query);
+                          }
+                        }));
+  }
+
+  private void sendReply(int nodeId, ControlMessage.SiteQuery query) {
+    addStoredPromotions();
+    network.send(
+        nodeId, ControlMessage.PROTOCOL, new ControlMessage.SiteReply(query.nonce(), known));
+  }
+}

@@ -1,0 +1,5 @@
+/** Reads the files that an earlier release wrote. */
+@NullMarked
+package io.twoshape.server.upgrade;
+
+import org.jspecify.annotations.NullMarked;
