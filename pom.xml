@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twoshape</groupId>
   <artifactId>twoshape</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Changes a live database's schema and moves it to another site.</description>
   <licenses>

@@ -63,7 +63,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 ### PostgreSQL: table changes and the driver
 
-- [The audit of PostgreSQL's main job for 0.4.0](postgres-audit-0.4.0.md)
+- [The audit of PostgreSQL's main job for 0.5.0](postgres-audit-0.5.0.md)
 - [Contract in place, and a separate cleanup](postgres-contract-in-place.md)
 - [Defaults and properties of new columns](postgres-derived-defaults.md)
 - [The PostgreSQL driver](postgres-driver.md)
@@ -97,7 +97,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [One path through the manual](manual-structure.md)
 - [One build, and the suites side by side](parallel-build.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
-- [The audit of the row store for 0.4.0](row-store-audit-0.4.0.md)
+- [The audit of the row store for 0.5.0](row-store-audit-0.5.0.md)
 - [What broke on separate machines](scale.md)
 - [The simulator, and what it found](simulator-findings.md)
 - [Fixing the causes of the pauses on 1,000 machines](thousand-machines-fixes.md)

@@ -9,6 +9,6 @@ So the source stays closed, also in the run in which it was lost and the target 
 
 **Test.** `AvailabilityLimitsScheduleTest.linkCutAtTheDecisionLeavesAWritableSite` is expected to fail.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `linkCutAtTheDecisionOnlyDelaysAWrite` checks that the write completes after the repair.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `linkCutAtTheDecisionOnlyDelaysAWrite` checks that the write completes after the repair.
 
 **The window.** In the simulator, with a 30 ms link and idle shards, it is 18 ms when the target decides (16-32 ms after the seal commits), and 16-18 ms when the source does (34-50 ms).

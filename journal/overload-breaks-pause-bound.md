@@ -9,4 +9,4 @@ Overload that begins earlier is handled: `saturation` and `mirror` hold the seal
 
 **Test.** `AvailabilityLimitsScheduleTest.stallOfTheTargetAtTheDecisionKeepsTheBound` is expected to fail.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `stallOfTheTargetAtTheDecisionOnlyDelaysAWrite` checks that the write completes after the stall.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `stallOfTheTargetAtTheDecisionOnlyDelaysAWrite` checks that the write completes after the stall.

@@ -18,4 +18,4 @@ libpq also moves on after a connection failure or `cannot connect now`, but only
 **Why a new copy stays manual.** After a lost slot or a detach, the operator drops the standby's database, as status or `plan check` says. A slot is typically lost in a failover,
 and that copy may then be the only one of the commits that the failover lost. So the driver deletes none.
 
-**Since 0.4.0,** a stopped database is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `targetThatStopsAfterTheDrainOpensAtItsRestart` checks that the source stays closed, and that the target opens.
+**Since 0.5.0,** a stopped database is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `targetThatStopsAfterTheDrainOpensAtItsRestart` checks that the source stays closed, and that the target opens.

@@ -16,4 +16,4 @@
 
 **Cost.** The stream waits for the standby's scan, and the primary's writers for one of at most 4 MB.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `MoveExpressionsIT` checks that both checks get their definitions back.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `MoveExpressionsIT` checks that both checks get their definitions back.

@@ -19,4 +19,4 @@ A version differs if the target has an update path to the source's, so the gate'
 **Open.** Tablespaces and the storage and statistics settings of columns are not compared (`differenceInAColumnsStorageIsNamed`). No answer depends on them. Not attempted:
 a restore normalizes them, by the target's default tablespace and by inheritance, so comparing them could refuse equal schemas.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

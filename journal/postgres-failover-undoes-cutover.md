@@ -18,4 +18,4 @@ A replica that the server does not know has [its own entry](postgres-promoted-re
 **Open.** An asynchronous failover of the primary loses its last commits (`MoveKnownIssuesIT.asynchronousFailoverKeepsEveryCommit`). PostgreSQL acknowledged them when only the lost disk had them, so no driver can keep them.
 A gate against asynchronous replicas would prevent nothing: the same failover loses the same commits before and after a move. Setting `twoshape.control.epoch` remains the operator's consent to that loss.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

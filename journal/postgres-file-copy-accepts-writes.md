@@ -16,4 +16,4 @@ A primary that restarts during a move while no control leader reaches it refuses
 
 **Open.** Such a copy, like any outdated replica, still serves reads (`MoveKnownIssuesIT.fileCopyFromBeforeTheSealRefusesReads`). It has the primary's grants, PostgreSQL has no trigger on reads, and a login trigger needs a superuser.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

@@ -16,4 +16,4 @@
 But `pg_dumpall` and `vacuumdb --all` then failed on that whole server, and a connection option bypassed it. Losing a server's backups in every move is worse than this bug.
 A login trigger and `pg_hba.conf` need a superuser, and no event trigger fires for a grant on a database.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

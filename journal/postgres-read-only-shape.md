@@ -13,4 +13,4 @@
 **Costs and alternatives:** Indexes on the new columns do not serve that view. A row that the plan cannot translate has no value to serve, so reading it still fails (`ShapeKnownIssuesIT.untranslatableWriteInExpandIsReadableInTheNewShape`).
 Null would be a wrong answer. Refusing the write would let a faulty plan break the old version, with no rollback to end that. The `conversion` gate keeps the new shape closed to writes while such a row exists.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

@@ -20,4 +20,4 @@ That transaction blocks each seal until it ends (`triggerThatDefersConstraintsDo
 
 **Cost.** A commit in a procedure, or in a query with that word, inserts a second marker.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

@@ -10,4 +10,4 @@
 
 **Test.** `MoveKnownIssuesIT.noSubscriptionStoresAPassword` is expected to fail.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

@@ -14,4 +14,4 @@
 `ALLOW_CONNECTIONS false` refuses superusers, but also the driver and the stream, and with them the rollback. Refusing every server that has a superuser would refuse all.
 A setting that fails every other session's start [was tried](postgres-grant-opens-standby.md).
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

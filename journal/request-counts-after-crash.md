@@ -13,4 +13,4 @@ Writes alone could carry the app server's name in the log, but the totals would 
 
 **Tests.** `StatusScheduleTest.readJustBeforeACrashIsCounted` and `writeJustBeforeACrashIsCounted` are expected to fail.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

@@ -12,4 +12,4 @@ The control log's replication is what makes this take two failures. The fence is
 
 **Tests.** `AvailabilityLimitsScheduleTest.sealEndsWithoutAControlMajority` and `ProblemRowsTest.lossyWriteIsAnsweredIfTheControlLogStopsBehindTheFence` are expected to fail.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `lossOfTheControlMajorityDuringASealOnlyDelaysAWrite` and `fenceDefersALossyWriteWhileTheControlLogIsStopped` check that the write waits.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove). In place of an expected failure, `lossOfTheControlMajorityDuringASealOnlyDelaysAWrite` and `fenceDefersALossyWriteWhileTheControlLogIsStopped` check that the write waits.

@@ -24,4 +24,4 @@ A first version took a cut link for slow disks when the target decided. `Cutover
 **What remains.** The pause is one commit at the source plus one of the control log: at most three fsyncs, or two if the control nodes' disks are sound. Those runs recorded 2.4 and 5.8 s from the seal until every shard was open.
 The target may open only with every earlier write, behind a fence that survives a crash, and after a durable decision, so none of these commits can be omitted. `SlowDiskScheduleTest.slowStoreAndControlNodesKeepTheBound` is expected to fail.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

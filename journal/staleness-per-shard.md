@@ -19,4 +19,4 @@ One that precedes contract is stored in both shapes, behind the loss fence, and 
 
 **Test.** `PendingEpochScheduleTest` forces the schedule, and is expected to fail. `ContractScheduleTest` covers the purge.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

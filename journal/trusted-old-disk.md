@@ -21,4 +21,4 @@ The same holds for a [sole voter](sole-voter-on-an-old-disk.md).
 
 **Cost.** A trusted node resumes about 2 s later.
 
-**Since 0.4.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.

@@ -57,7 +57,7 @@ class DecisionSiteTest {
     assertThat(listDecisionSites()).containsExactly(DecisionSite.SOURCE);
   }
 
-  /** Releases before 0.4.0 moved the voters to the target first, and stored that in the goal. */
+  /** Releases before 0.5.0 moved the voters to the target first, and stored that in the goal. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void goalOfAnEarlierReleaseWithMovedVotersFinishes(boolean sealed) {

@@ -144,7 +144,7 @@ public record Plan(
     }
     requireDisjointColumns(operations);
     TableDeclarations.parse(root, operations).requireNewColumns(root, operations);
-    // A plan of release 0.3.0 has no access, and means the view.
+    // A plan of a release before 0.5.0 has no access, and means the view.
     boolean defaultsToTable =
         operations.stream()
                 .anyMatch(each -> each instanceof RenameTable || each instanceof WidenInteger)

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The hops of one cutover attempt, as the control leader observed them.
  *
  * @param startTimeMillis the wall-clock time of the first hop
- * @param voterMoveMillis 0, except where a release before 0.4.0 moved the voters before the seal
+ * @param voterMoveMillis 0, except where a release before 0.5.0 moved the voters before the seal
  * @param linkRoundTripMillis as the preflight measured it; 0 if an earlier leader ran the preflight
  * @param hops in the order of their times
  */

@@ -60,7 +60,7 @@ public record Status(
   public static final long UNKNOWN = -1;
 
   public Status {
-    // A leader of release 0.3.0 does not send it.
+    // A leader of a release before 0.5.0 does not send it.
     shardProgress = Objects.requireNonNullElse(shardProgress, List.of());
   }
 

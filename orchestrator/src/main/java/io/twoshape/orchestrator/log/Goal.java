@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param heldByLag whether replication lag has held its cutover back
  * @param paused whether {@code migrate pause} has stopped it
  * @param deadlineMillis the wall-clock time from which it takes no step; or {@link #NO_DEADLINE}
- * @param voterSite the site to which a release before 0.4.0 moved the control voters for the
+ * @param voterSite the site to which a release before 0.5.0 moved the control voters for the
  *     cutover; otherwise null
  * @param voterMoveStartMillis unused; those releases stored the start of that move
  */

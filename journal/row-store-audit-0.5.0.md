@@ -1,6 +1,6 @@
-# The audit of the row store for 0.4.0
+# The audit of the row store for 0.5.0
 
-**Question.** 0.4.0 adds the [delegated decision](delegated-decision.md), the [boot record](boot-record.md) and [promotion](promotion.md). Do the promises still hold on real processes?
+**Question.** 0.4.0 and 0.5.0 add the [boot record](boot-record.md), the [delegated decision](delegated-decision.md) and [promotion](promotion.md). Do the promises still hold on real processes?
 Until now, only the project's own checker had judged a promotion, so `testing/audit/promotions.py` is new.
 
 **Promises checked.**

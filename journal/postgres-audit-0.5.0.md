@@ -1,4 +1,4 @@
-# The audit of PostgreSQL's main job for 0.4.0
+# The audit of PostgreSQL's main job for 0.5.0
 
 **Question.** Does a table change with a move keep its promises on real processes, when faults hit each step? The step scheduler and the trial of contract had not been audited before.
 
