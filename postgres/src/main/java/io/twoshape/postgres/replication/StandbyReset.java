@@ -134,7 +134,7 @@ public final class StandbyReset implements AutoCloseable {
         "SELECT twoshape.drop_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()");
     standby.execute(
         END_DRIVER_SESSIONS
-            + "SELECT pg_terminate_backend(pid) FROM twoshape.list_sessions(); DO "
+            + "SELECT twoshape.terminate_backend(pid) FROM twoshape.list_sessions(); DO "
             + Sql.quoteText(Sql.loadScript("empty-database"))
             + "; "
             + DriverSchema.formatCreation(shard.formatIdentity(standbySite), term, 0, false)

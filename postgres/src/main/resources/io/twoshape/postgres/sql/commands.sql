@@ -180,14 +180,31 @@ BEGIN
   INSERT INTO twoshape.epochs (number, script) VALUES (command_epoch, epoch_script);
 END $$;
 
+-- Returns false if the signal is refused, as for a superuser's process or one that has no role yet.
+-- The caller then waits for the process to end, or signals it again.
+CREATE OR REPLACE FUNCTION twoshape.terminate_backend(pid int) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_terminate_backend(pid);
+  RETURN true;
+EXCEPTION WHEN insufficient_privilege THEN
+  RETURN false;
+END $$;
+
 -- The subscriber connects again at once, so a sender may have to be ended several times.
 CREATE OR REPLACE FUNCTION twoshape.drop_slot(dropped_name name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  refusal_deadline constant timestamptz := clock_timestamp() + '2 s';
+  is_signalled boolean;
 BEGIN
   LOOP
     BEGIN
-      PERFORM pg_terminate_backend(active_pid), pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = dropped_name;
+      SELECT twoshape.terminate_backend(active_pid) INTO is_signalled FROM pg_replication_slots WHERE slot_name = dropped_name;
+      PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = dropped_name;
       RETURN;
     EXCEPTION WHEN object_in_use THEN
+      IF NOT is_signalled AND clock_timestamp() > refusal_deadline THEN
+        RAISE;
+      END IF;
       PERFORM pg_sleep(0.001);
     END;
   END LOOP;

@@ -96,7 +96,7 @@ BEGIN
 
   WHILE twoshape.find_apply_worker() IS NOT NULL AND (SELECT preparation <> 'NONE' FROM twoshape.control) LOOP
     -- A worker ignores DISABLE while it connects to a silent site, or waits for the rest of a transaction.
-    PERFORM pg_terminate_backend(twoshape.find_apply_worker()), pg_sleep(0.005), pg_stat_clear_snapshot();
+    PERFORM twoshape.terminate_backend(twoshape.find_apply_worker()), pg_sleep(0.005), pg_stat_clear_snapshot();
   END LOOP;
   -- The worker commits asynchronously, and this commit makes its last ones durable.
   UPDATE twoshape.control SET promotion_id = promotion_id;
@@ -243,13 +243,13 @@ BEGIN
   IF FOUND THEN
     PERFORM twoshape.set_serving(false), twoshape.revoke_connect();
     COMMIT;
-    PERFORM pg_terminate_backend(pid) FROM twoshape.list_sessions();
+    PERFORM twoshape.terminate_backend(pid) FROM twoshape.list_sessions();
     -- A prepared transaction keeps its lock on the fence until the operator ends it.
     PERFORM twoshape.set_fence(false)
     WHERE NOT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database());
     COMMIT;
     -- This also ends a session that was logging in meanwhile.
-    PERFORM pg_terminate_backend(pid) FROM twoshape.list_sessions();
+    PERFORM twoshape.terminate_backend(pid) FROM twoshape.list_sessions();
     PERFORM twoshape.stop_replication(stream_name);
   END IF;
   UPDATE twoshape.control SET peer_promotion_epoch = greatest(peer_promotion_epoch, promoted_epoch);
