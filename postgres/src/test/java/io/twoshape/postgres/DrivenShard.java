@@ -69,6 +69,7 @@ final class DrivenShard implements AutoCloseable {
   }
 
   DrivenShard(TestServer serverA, TestServer serverB) {
+    HiddenFailures.startRecording();
     servers = Map.of(Site.A, serverA, Site.B, serverB);
     Map<Site, DatabaseUrl> urls =
         Map.copyOf(
@@ -374,6 +375,8 @@ final class DrivenShard implements AutoCloseable {
       }
     }
     servers.forEach((site, server) -> server.releaseDatabase(shard.getUrl(site).database()));
+    HiddenFailures.assertNoneRecorded(
+        shard.urls().values().stream().map(DatabaseUrl::database).toList());
   }
 
   /** Repeats a seal that recent DDL makes a database refuse, as the orchestrator does. */

@@ -52,7 +52,12 @@ final class PostgresWorkersIT {
           "migrate start " + Path.of("../examples/postgres/cents.yaml").toRealPath());
       awaitProgress(session);
 
-      int frozenId = findWorkerId(nodes);
+      // The leader takes a job if no other node answers its first ping, and passes it on later.
+      int frozenId =
+          await()
+              .atMost(TestCluster.TIMEOUT)
+              .ignoreExceptions()
+              .until(() -> findWorkerId(nodes), id -> id != nodes.getStatus().controlLeaderId());
       assertThat(frozenId).isBetween(1, 3).isNotEqualTo(nodes.getStatus().controlLeaderId());
       nodes.getFaults().freezeNode(frozenId);
       try {

@@ -2,16 +2,20 @@ package io.twoshape.cli.support;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.HiddenFailures;
 import io.twoshape.postgres.TestServer;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.PortAllocator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Three control node processes at each site, which control databases on test servers. Its files are
@@ -72,5 +76,17 @@ public record PostgresCluster(Path root) implements AutoCloseable {
   @Override
   public void close() {
     var _ = CommandRun.runProcess(buildCommand("cluster stop"));
+    assertNoHiddenFailure(root);
+  }
+
+  /** Checks the logs of the stopped nodes under {@code directory}. */
+  public static void assertNoHiddenFailure(Path directory) {
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path log : files.filter(file -> file.toString().endsWith(".log")).toList()) {
+        HiddenFailures.assertNoneIn(Files.readString(log, StandardCharsets.ISO_8859_1).lines());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
