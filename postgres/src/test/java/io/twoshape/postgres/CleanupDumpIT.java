@@ -39,7 +39,9 @@ final class CleanupDumpIT extends ShapeFixture {
   static final String ADDRESS_DDL =
       """
       ALTER TABLE t DROP address, ADD street text, ADD unit text, ADD city text, ADD region text,
-        ADD postal_code text, ADD country text, ADD address_unparsed text
+        ADD postal_code text, ADD country text, ADD address_unparsed text,
+        ADD CONSTRAINT t_address_unparsed_check
+        CHECK (address_unparsed IS NULL OR num_nonnulls(street, unit, city, region, postal_code, country) = 0)
       """;
 
   record Change(String name, String plan, String offlineDdl) {
@@ -177,6 +179,14 @@ final class CleanupDumpIT extends ShapeFixture {
     shard.applyTransition(new Transition.Detach());
     assertThat(SchemaDumps.dumpSchema(shard, Site.B))
         .containsExactlyElementsOf(SchemaDumps.dumpOfflineSchema(tables + ADDRESS_DDL));
+  }
+
+  @Test
+  void fieldBesideUnparsedTextIsStillRefused() {
+    migrateTo(Phase.CONTRACT, ADDRESS_TABLE, readAddressPlan());
+    shard.cleanUp();
+    newApp.execute("INSERT INTO t (id, address_unparsed) VALUES (2, 'behind the mill')");
+    assertRefused(newApp, "UPDATE t SET unit = '1' WHERE id = 2", "t_address_unparsed_check");
   }
 
   private static String formatTables(boolean partitioned) {

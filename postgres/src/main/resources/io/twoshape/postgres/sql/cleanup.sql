@@ -25,42 +25,38 @@ CREATE OR REPLACE FUNCTION twoshape.find_viewless_table(function_schema name) RE
   SELECT tgrelid::regclass FROM tables WHERE twoshape.read_contract_record(tgrelid) ->> 'view_schema' = function_schema
 $$;
 
--- Returns the name that PostgreSQL 18 gives a NOT NULL constraint. It shortens the longer part first.
-CREATE OR REPLACE FUNCTION twoshape.format_not_null_name(table_name text, column_name text) RETURNS text
+-- Returns the name that PostgreSQL gives a column's constraint. It shortens the longer part first.
+DROP FUNCTION IF EXISTS twoshape.format_not_null_name;
+CREATE OR REPLACE FUNCTION twoshape.format_constraint_name(table_name text, column_name text, suffix text) RETURNS text
 LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   name_length_max constant int := 63;
 BEGIN
-  WHILE octet_length(table_name || '_' || column_name || '_not_null') > name_length_max LOOP
+  WHILE octet_length(table_name || '_' || column_name || suffix) > name_length_max LOOP
     IF octet_length(table_name) > octet_length(column_name) THEN
       table_name := left(table_name, -1);
     ELSE
       column_name := left(column_name, -1);
     END IF;
   END LOOP;
-  RETURN table_name || '_' || column_name || '_not_null';
+  RETURN table_name || '_' || column_name || suffix;
 END $$;
 
--- Drops the rules of a split, and gives each NOT NULL constraint the name of its column's final name.
+-- Drops the triggers of a split. Its check, whose first column is the unparsed one, is part of the new shape.
+-- That check and each NOT NULL constraint get the name of their column's final name.
 CREATE OR REPLACE FUNCTION twoshape.remove_table_rules(table_id regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   statement text;
 BEGIN
+  PERFORM twoshape.run_script(format('DROP TRIGGER %I ON %s', tgname, table_id))
+  FROM pg_trigger WHERE tgrelid = table_id AND starts_with(tgname, 'twoshape_required_');
   FOR statement IN
-    SELECT format('DROP TRIGGER %I ON %s', tgname, table_id)
-    FROM pg_trigger WHERE tgrelid = table_id AND starts_with(tgname, 'twoshape_required_')
-    UNION ALL
-    SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', table_id, conname)
-    FROM pg_constraint WHERE conrelid = table_id AND contype = 'c' AND conname ~ '^twoshape_\d+_'
-  LOOP
-    EXECUTE statement;
-  END LOOP;
-  FOR statement IN
-    SELECT format('ALTER TABLE %s RENAME CONSTRAINT %I TO %I',
-                  table_id, conname, twoshape.format_not_null_name(relname, attname))
+    SELECT format('ALTER TABLE %s RENAME CONSTRAINT %I TO %I', table_id, conname,
+                  twoshape.format_constraint_name(relname, attname, CASE contype WHEN 'n' THEN '_not_null' ELSE '_check' END))
     FROM pg_constraint JOIN pg_class ON pg_class.oid = conrelid
       JOIN pg_attribute ON attrelid = conrelid AND attnum = conkey[1]
-    WHERE conrelid = table_id AND contype = 'n' AND conname ~ '_twoshape_(\d+|retired)_'
+    WHERE conrelid = table_id
+      AND (contype = 'n' AND conname ~ '_twoshape_(\d+|retired)_' OR contype = 'c' AND conname ~ '^twoshape_\d+_')
   LOOP
     BEGIN
       EXECUTE statement;

@@ -41,9 +41,6 @@ public interface BenchDatabase {
   /** Is called when every generator has loaded its rows. */
   default void finishLoading() {}
 
-  /** Does what the manual asks of an operator before {@code migrate cleanup}. */
-  default void prepareCleanup() {}
-
   /** Returns the processes on this machine that are not nodes of the cluster. */
   default List<ManagedProcess> listProcesses() {
     return List.of();

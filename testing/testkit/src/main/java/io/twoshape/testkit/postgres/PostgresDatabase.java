@@ -80,7 +80,7 @@ public class PostgresDatabase implements BenchDatabase {
       throw new ClusterException(
           "a server of site a has the cluster_name of a server of site b; replies name their site by that setting");
     }
-    runOnSite(Site.A, readResource("tables.sql"));
+    runOnSiteA(readResource("tables.sql"));
     awaitRoute();
     ClientContext context =
         new ClientContext(
@@ -122,21 +122,7 @@ public class PostgresDatabase implements BenchDatabase {
   /** Leaves the tables as an application that has run for long would have them. */
   @Override
   public void finishLoading() {
-    runOnSite(Site.A, "VACUUM (FREEZE, ANALYZE) public.shipments");
-  }
-
-  /** Cleanup drops the split's constraint, on which the application's patch of one field relies. */
-  @Override
-  public void prepareCleanup() {
-    Epoch epoch = new OperatorClient(cluster.getDirectory()).getEpochRecord();
-    for (Site site : epoch.replicating() ? List.of(Site.values()) : List.of(epoch.primarySite())) {
-      runOnSite(
-          site,
-          """
-          ALTER TABLE public.shipments ADD CONSTRAINT fields_or_text
-          CHECK (address_unparsed IS NULL OR num_nonnulls(street, unit, city, region, postal_code, country) = 0) NOT VALID
-          """);
-    }
+    runOnSiteA("VACUUM (FREEZE, ANALYZE) public.shipments");
   }
 
   /** Returns whether faults can reach the servers, the route and the link. */
@@ -196,11 +182,11 @@ public class PostgresDatabase implements BenchDatabase {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private void runOnSite(Site site, String sql) {
+  private void runOnSiteA(String sql) {
     TaskGroup.runForEach(
         IntStream.range(0, shards.size()).toArray(),
         CONCURRENT_SHARD_COUNT,
-        shard -> logins.runSql(shards.get(shard).getUrl(site), sql));
+        shard -> logins.runSql(shards.get(shard).getUrl(Site.A), sql));
   }
 
   private void awaitRoute() {

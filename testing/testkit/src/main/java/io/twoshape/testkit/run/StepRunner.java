@@ -156,12 +156,7 @@ final class StepRunner {
       case Action.ControlWindows windows -> runControlWindows(windows);
       case Action.RestartSite restart ->
           new ColdRestart(context.getCluster()).restartSite(restart.site(), recorder);
-      case Action.RunCommand run -> {
-        if (run.command() instanceof Command.Cleanup) {
-          context.database().prepareCleanup();
-        }
-        operator.runCommand(run.command());
-      }
+      case Action.RunCommand run -> operator.runCommand(run.command());
       case Action.Audit audit -> {
         long startMicros = RunClock.readMicros();
         BenchDatabase.TableShape shape =
