@@ -29,8 +29,8 @@ public record Epoch(
     boolean replicating,
     Phase phaseAfterHandover,
     List<Table> tables,
-    @Since(4) long copyId,
-    @Since(4) Promotions promotions) {
+    @Since(5) long copyId,
+    @Since(5) Promotions promotions) {
   /** The state of a shard that has not heard from the control log. The log's first epoch is 1. */
   public static final Epoch INITIAL =
       new Epoch(0, Phase.BASELINE, Site.A, 0, false, false, Phase.BASELINE, List.of());

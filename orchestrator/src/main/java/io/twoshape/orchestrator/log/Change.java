@@ -60,7 +60,7 @@ public sealed interface Change
       Table table,
       @Nullable Site targetSite,
       boolean replicatedBefore,
-      @Since(4) List<Table> otherTables)
+      @Since(5) List<Table> otherTables)
       implements Change {
     public Scope(List<Table> tables, @Nullable Site targetSite, boolean replicatedBefore) {
       this(
@@ -129,7 +129,7 @@ public sealed interface Change
    * The goal's tables as the database's catalog had them, so that every leader plans the same step.
    */
   @Tag(13)
-  record CatalogTable(Table table, @Since(4) List<Table> otherTables) implements Change {
+  record CatalogTable(Table table, @Since(5) List<Table> otherTables) implements Change {
     public CatalogTable(List<Table> tables) {
       this(tables.getFirst(), List.copyOf(tables.subList(1, tables.size())));
     }

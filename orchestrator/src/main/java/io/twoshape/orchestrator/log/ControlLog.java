@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * one file.
  */
 public final class ControlLog implements StateMachine {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int CHUNK_BYTES_MAX = 256 << 10;
   private static final String CHECKPOINT_FILE = "control-state";
   private static final Logger LOG = LoggerFactory.getLogger(ControlLog.class);

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** The schema twoshape, which holds the driver's state and commands in each database. */
 public final class DriverSchema {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** Before the first start there is no control row, and a custom setting needs a superuser. */
   public static final String LOCK_TIMEOUT_EXAMPLE =
@@ -67,8 +67,11 @@ public final class DriverSchema {
 
   /** Returns the script that creates the schema. A standby gets its other rows from the copy. */
   public static String formatCreation(String identity, long term, long epoch, boolean primary) {
-    // pgJDBC commits after about 250 statements of one call, so the script is sent as one.
-    String script = formatStatements(identity, term, epoch, primary);
+    return formatBlock(formatStatements(identity, term, epoch, primary));
+  }
+
+  /** pgJDBC commits after about 250 statements of one call, so the script is sent as one. */
+  private static String formatBlock(String script) {
     String block =
         """
         BEGIN
@@ -88,7 +91,8 @@ public final class DriverSchema {
         "\n",
         Sql.loadScript("state"),
         formatUpgradeToFormat2(identity),
-        formatUpgradeFromFormat2(),
+        Sql.loadScript("state-3"),
+        formatUpgradeFromFormat3(),
         "INSERT INTO twoshape.control VALUES (%s, %s, %s, %s, %s);"
             .formatted(FORMAT_VERSION, Sql.quoteText(identity), term, epoch, primary),
         INITIAL_LOCK_TIMEOUT,
@@ -109,12 +113,9 @@ public final class DriverSchema {
                 + ")")) {
       return;
     }
-    // Applications' triggers read the control row, so they queue behind this lock.
     String block =
         """
         BEGIN
-          SET LOCAL lock_timeout = '900ms';
-          LOCK twoshape.control;
           IF (SELECT count(*) > 1 FROM twoshape.control) THEN
             RAISE 'a restore has added a row to twoshape.control; delete the one with the lower script_epoch';
           END IF;
@@ -126,13 +127,18 @@ public final class DriverSchema {
           IF FOUND THEN
             EXECUTE %3$s;
           END IF;
+          UPDATE twoshape.control SET format_version = 4 WHERE format_version = 3 AND identity = %1$s;
+          IF FOUND THEN
+            EXECUTE %4$s;
+          END IF;
         END
         """
             .formatted(
                 Sql.quoteText(expectedIdentity),
                 Sql.quoteText(formatUpgradeToFormat2(expectedIdentity)),
-                Sql.quoteText(formatUpgradeFromFormat2()));
-    session.execute("DO " + Sql.quoteText(block));
+                Sql.quoteText(Sql.loadScript("state-3")),
+                Sql.quoteText(formatUpgradeFromFormat3()));
+    session.execute(formatBlock(Sql.loadScript("upgrade-lock") + "\nDO " + Sql.quoteText(block)));
   }
 
   /**
@@ -158,8 +164,8 @@ public final class DriverSchema {
             .formatted(Sql.quoteText(identity));
   }
 
-  private static String formatUpgradeFromFormat2() {
-    return Sql.loadScript("state-3") + "\n" + Sql.loadScript("routines");
+  private static String formatUpgradeFromFormat3() {
+    return Sql.loadScript("state-4") + "\n" + Sql.loadScript("routines");
   }
 
   /**

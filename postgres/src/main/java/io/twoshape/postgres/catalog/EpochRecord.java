@@ -11,7 +11,7 @@ import java.util.Base64;
  * and for a promotion.
  */
 public final class EpochRecord {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final Codec<Epoch> CODEC =
       Codec.addEscapedVersion(Codecs.derive(Epoch.class), FORMAT_VERSION);
 

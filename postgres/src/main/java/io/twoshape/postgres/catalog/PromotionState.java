@@ -14,7 +14,7 @@ import java.sql.SQLException;
  */
 public record PromotionState(
     int attemptId, Preparation preparation, long epoch, long peerEpoch, boolean fenced) {
-  private static final int FORMAT_VERSION_MIN = 3;
+  private static final int FORMAT_VERSION_MIN = 4;
 
   static PromotionState readColumns(ResultSet control) throws SQLException {
     return control.getInt("format_version") < FORMAT_VERSION_MIN

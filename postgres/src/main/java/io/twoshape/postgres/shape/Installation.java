@@ -10,24 +10,27 @@ import io.twoshape.postgres.upgrade.StampUpgrade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Describes a table's triggers and view. It is stored as the comment of their functions' schema.
  *
  * @param tableHash of the definitions that they were generated from, or "fenced" behind a {@link
- *     ViewFence}. It ends with "-3" in format 3, and is empty or "fenced-1" in format 1.
+ *     ViewFence}. From format 3 on it ends with the format, as in "-4". In format 1 it is empty or
+ *     "fenced-1".
  */
 record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, String tableHash) {
   private static final String FENCED = "fenced";
   private static final String FENCED_FORMAT_1 = "fenced-1";
   private static final String FORMAT_3_SUFFIX = "-3";
+  private static final String CURRENT_FORMAT_SUFFIX = "-4";
 
   static Installation createExpected(ShapeLayout layout) {
     return new Installation(
         layout.migration().attempt(),
         TriggerFunction.selectMode(layout, 0),
         layout.getViewSchema(),
-        computeTableHash(layout) + FORMAT_3_SUFFIX);
+        computeTableHash(layout) + CURRENT_FORMAT_SUFFIX);
   }
 
   /** to_regnamespace ignores the snapshot, and would find no comment while a repair commits. */
@@ -42,7 +45,7 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
   }
 
   boolean isCompatibleWith(Installation installed) {
-    return attempt == installed.attempt && mode == installed.mode && installed.hasStamp();
+    return attempt == installed.attempt && mode == installed.mode && installed.hasCurrentFormat();
   }
 
   boolean isTargetWritable() {
@@ -61,13 +64,18 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
     return tableHash.isEmpty() || tableHash.equals(FENCED_FORMAT_1);
   }
 
-  /** Returns false for the triggers of releases 0.2.0 and 0.3.0. */
-  boolean hasStamp() {
-    return tableHash.endsWith(FORMAT_3_SUFFIX);
+  /** Returns false for the triggers of an earlier release, which {@link ShapeUpgrade} replaces. */
+  boolean hasCurrentFormat() {
+    return tableHash.endsWith(CURRENT_FORMAT_SUFFIX);
   }
 
   Installation withFence() {
-    String fence = hasFormat1() ? FENCED_FORMAT_1 : FENCED + (hasStamp() ? FORMAT_3_SUFFIX : "");
+    String suffix =
+        Stream.of(FORMAT_3_SUFFIX, CURRENT_FORMAT_SUFFIX)
+            .filter(tableHash::endsWith)
+            .findFirst()
+            .orElse("");
+    String fence = hasFormat1() ? FENCED_FORMAT_1 : FENCED + suffix;
     return new Installation(attempt, mode, viewSchema, fence);
   }
 

@@ -68,8 +68,9 @@ public final class ViewFence {
 
   /** Returns the epoch's script for a fenced view. It repeats the fence, for the standby. */
   static String formatClosing(ShapeLayout layout, Installation installed) {
-    if (!installed.hasStamp()) {
-      // This release's trigger needs the stamp, so the earlier one goes on refusing a failed row.
+    if (!installed.hasCurrentFormat()) {
+      // This release's trigger needs objects that are missing, so the earlier one goes on refusing
+      // a failed row.
       return formatFence(layout, installed);
     }
     Installation expected = Installation.createExpected(layout);

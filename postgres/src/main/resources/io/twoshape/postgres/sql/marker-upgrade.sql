@@ -1,4 +1,4 @@
--- In format 2, each write transaction of a move inserted a marker, and the stream carried it.
+-- In formats 2 and 3, each write transaction of a move inserted a marker, and the stream carried it.
 -- The stream may still have such changes, so the table and the heartbeats keep their columns.
 DO $$
 BEGIN
@@ -6,8 +6,10 @@ BEGIN
     ALTER PUBLICATION twoshape DROP TABLE twoshape.commit_markers;
   END IF;
   -- The driver drops this function's triggers later, one table at a time.
-  IF to_regproc('twoshape.mark_transaction') IS NOT NULL THEN
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgfoid = to_regproc('twoshape.mark_transaction')) THEN
     CREATE OR REPLACE FUNCTION twoshape.mark_transaction() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+  ELSE
+    DROP FUNCTION IF EXISTS twoshape.mark_transaction;
   END IF;
 END $$;
 

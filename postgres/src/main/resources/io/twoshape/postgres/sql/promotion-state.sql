@@ -1,4 +1,4 @@
--- The columns that a promotion needs, in format 3. See promotion.sql.
+-- The columns that a promotion needs, in format 4. See promotion.sql.
 
 ALTER TABLE twoshape.control
   ADD promotion_id int NOT NULL DEFAULT 0,             -- the last promotion that was prepared or cancelled here

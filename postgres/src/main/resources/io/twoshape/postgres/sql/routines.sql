@@ -51,6 +51,8 @@ ${row-stamp}
 
 ${stamp-upgrade}
 
+${shape-upgrade}
+
 ${contract}
 
 ${read-hook}

@@ -20,7 +20,7 @@ sealed interface TransportMessage {
    * The version of the framing and of every protocol's messages. It precedes each transport
    * message.
    */
-  int WIRE_VERSION = 4;
+  int WIRE_VERSION = 5;
 
   Codec<TransportMessage> CODEC =
       Codec.addVersion(

@@ -23,12 +23,12 @@ public record ShardImage(
     @Since(2) LossState loss,
     @Since(3) Timelines timelines,
     @Since(3) boolean purgeDue,
-    @Since(4) PromotionState promotion) {
+    @Since(5) PromotionState promotion) {
   /**
    * Also the version of {@link ShardCommand} and {@link ShardChange}. Each stored value carries its
    * version, because replicas exchange log entries that an earlier release wrote.
    */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   public static final ShardImage EMPTY =
       new ShardImage(

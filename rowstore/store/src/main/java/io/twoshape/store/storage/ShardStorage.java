@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardStorage {
   private static final Logger LOG = LoggerFactory.getLogger(ShardStorage.class);
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final Codec<Manifest> MANIFEST_CODEC = Codecs.derive(Manifest.class);
 
   private final EventLoop loop;
