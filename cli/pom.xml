@@ -148,8 +148,9 @@
             <junit.jupiter.execution.parallel.config.strategy>${it.thread.strategy}</junit.jupiter.execution.parallel.config.strategy>
             <junit.jupiter.execution.parallel.config.fixed.parallelism>${it.thread.count}</junit.jupiter.execution.parallel.config.fixed.parallelism>
             <junit.jupiter.execution.parallel.config.fixed.max-pool-size>${it.thread.count}</junit.jupiter.execution.parallel.config.fixed.max-pool-size>
-            <junit.jupiter.execution.parallel.config.dynamic.factor>0.19</junit.jupiter.execution.parallel.config.dynamic.factor>
+            <junit.jupiter.execution.parallel.config.dynamic.factor>0.16</junit.jupiter.execution.parallel.config.dynamic.factor>
             <junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor>1</junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor>
+            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
             <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
             <twoshape.home>${project.basedir}/..</twoshape.home>
             <twoshape.archive>${project.build.directory}/twoshape-${project.version}.tar.gz</twoshape.archive>

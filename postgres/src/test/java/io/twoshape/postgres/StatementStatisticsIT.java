@@ -1,12 +1,14 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.usage.UsageSample;
 import io.twoshape.postgres.usage.UsageSampler;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,6 +141,43 @@ final class StatementStatisticsIT {
                 "UPDATE t_v2.t SET grams = 2000, id = id + 100",
                 "DELETE FROM t_v2.t"))
         .isEmpty();
+  }
+
+  @Test
+  void columnOfAnotherTableIsNoUseOfTheOldShape() {
+    var _ = shard.queryAsAdmin(Site.A, "CREATE TABLE parcels (id int, weight int)");
+    assertThat(
+            listOldUsages(
+                "admin",
+                "SELECT t.grams, parcels.weight FROM t_v2.t JOIN parcels USING (id)",
+                "SELECT t1.id, \"p\".\"weight\" FROM t t1, public.parcels AS p"))
+        .isEmpty();
+    for (String read :
+        List.of(
+            "SELECT a.weight, p.weight FROM t a, parcels p",
+            "SELECT parcels.weight FROM t AS parcels",
+            "SELECT p.weight FROM (SELECT * FROM t) p WHERE EXISTS (SELECT FROM parcels p)",
+            "WITH parcels AS (TABLE t) SELECT parcels.weight FROM parcels")) {
+      assertThat(listOldUsages("admin", read)).as(read).isNotEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a read whose entry the new version has created")
+  void readThatSharesAnEntryWithTheViewIsSeen() {
+    assumeTrue(driver.getMajorVersion() >= 18);
+    assertThat(sampler.takeSample(driver, shard.getEpoch()).evidence())
+        .isEqualTo(UsageSample.Evidence.COUNTED_BY_ROLE);
+    String column =
+        driver
+            .queryTexts(
+                "SELECT attname FROM pg_attribute WHERE attrelid = 't_v2.t'::regclass AND attnum = (SELECT attnum FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'weight')")
+            .getFirst();
+    assertThat(
+            listOldUsages(
+                "app", "SELECT id, " + column + " FROM t_v2.t", "SELECT id, weight FROM public.t"))
+        .as("a read whose entry the new version has created")
+        .isNotEmpty();
   }
 
   @Test

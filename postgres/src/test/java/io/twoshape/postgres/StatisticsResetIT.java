@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,6 @@ final class StatisticsResetIT {
   private static final Duration STORED_TIME = Duration.ofHours(1);
 
   @Test
-  @ExpectedFailure("the old shape's idle time after a read and a reset")
   void resetWithoutALeaderRestartsTheQuietPeriod() throws Exception {
     try (TestServer server = TestServer.create()) {
       server.appendSettings("shared_preload_libraries = pg_stat_statements\n");

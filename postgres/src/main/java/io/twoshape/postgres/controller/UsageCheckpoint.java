@@ -36,6 +36,16 @@ record UsageCheckpoint(QuietTimes quietTimes, Map<String, Long> baseline) {
         .findFirst();
   }
 
+  /** Returns the counts of this database's last stored sample, however old it is. */
+  static Optional<Map<String, Long>> findBaseline(SqlSession session) {
+    return session
+        .queryRows(
+            "SELECT counters, counts::text[] FROM twoshape.usage_checkpoint",
+            row -> readMap(row, 1))
+        .stream()
+        .findFirst();
+  }
+
   void store(SqlSession session, long term, long epoch) {
     session.execute(
         """

@@ -16,6 +16,7 @@ import java.util.Set;
  * neither.
  *
  * @param relations the table and its partitions, without their schemas
+ * @param otherRelations the other tables that have a column of an old name
  * @param targetNames the new columns, and the schema of the view
  */
 record ShapeNames(
@@ -23,6 +24,7 @@ record ShapeNames(
     String sourceShape,
     String targetShape,
     Set<String> relations,
+    Set<String> otherRelations,
     Set<String> sourceNames,
     Set<String> targetNames) {
   private static final int STATEMENT_LENGTH_MAX = 200;
@@ -45,6 +47,14 @@ record ShapeNames(
                         "SELECT relname FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(?::regclass))",
                         layout.stored().quoteName())))
             .immutableCopy(),
+        Set.copyOf(
+            session.queryTexts(
+                """
+                SELECT relname FROM pg_class
+                WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition AND oid >= 16384
+                  AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = ANY (?::name[]))
+                """,
+                List.copyOf(changed.sources()))),
         Set.copyOf(Sets.difference(sources, targets)),
         Set.copyOf(Sets.union(Sets.difference(targets, sources), Set.of(layout.getViewSchema()))));
   }
@@ -56,7 +66,10 @@ record ShapeNames(
 
   /** A statement with names of both shapes fails at contract, so it counts for the source. */
   private Optional<ShapeUsage> findUsage(String client, StatementText statement) {
-    boolean namesSource = !Collections.disjoint(statement.names(), sourceNames);
+    boolean namesSource =
+        sourceNames.stream()
+            .flatMap(name -> statement.qualifiersByName().get(name).stream())
+            .anyMatch(qualifier -> !isOtherTable(statement, qualifier));
     if (Collections.disjoint(statement.names(), relations)
         || (!namesSource && Collections.disjoint(statement.names(), targetNames))) {
       return Optional.empty();
@@ -70,5 +83,15 @@ record ShapeNames(
             statement.isWrite() ? 0 : 1,
             statement.isWrite() ? 1 : 0,
             0));
+  }
+
+  /** A qualifier that may also stand for this table or for a subquery is no other table's. */
+  private boolean isOtherTable(StatementText statement, String qualifier) {
+    Set<String> candidates =
+        Sets.union(Set.of(qualifier), statement.predecessorsByName().get(qualifier));
+    return !Collections.disjoint(candidates, otherRelations)
+        && Collections.disjoint(candidates, relations)
+        && !candidates.contains(")")
+        && !statement.names().contains("with");
   }
 }

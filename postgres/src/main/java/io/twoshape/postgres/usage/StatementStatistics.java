@@ -17,6 +17,7 @@ final class StatementStatistics {
       SELECT extnamespace::regnamespace || '.pg_stat_statements' FROM pg_extension
       WHERE extname = 'pg_stat_statements' AND has_schema_privilege(extnamespace, 'USAGE')
         AND pg_has_role('pg_read_all_stats', 'USAGE')
+        AND to_regproc(extnamespace::regnamespace || '.pg_stat_statements_info') IS NOT NULL
         AND current_setting('pg_stat_statements.track', true) IN ('top', 'all')
         AND current_setting('compute_query_id') <> 'off'
         AND EXISTS (SELECT FROM pg_settings WHERE name = 'pg_stat_statements.max')
@@ -37,6 +38,7 @@ final class StatementStatistics {
 
   private final Map<String, List<ShapeUsage>> usagesByKey = new HashMap<>();
   private List<ShapeNames> tables = List.of();
+  private long resetTime;
 
   /** Returns the calls of each entry that names a shape, or empty without the extension. */
   Optional<Map<String, Long>> readCallCounts(SqlSession session, List<ShapeNames> currentTables) {
@@ -54,10 +56,19 @@ final class StatementStatistics {
             ENTRIES.formatted(functions.getFirst(), false),
             row -> Map.entry(row.getString("key"), row.getLong("calls")))
         .forEach(entry -> counts.put(entry.getKey(), entry.getValue()));
+    resetTime =
+        session.queryLong(
+            "SELECT (1e6 * extract(epoch FROM stats_reset))::bigint FROM %s_info()"
+                .formatted(functions.getFirst()));
     usagesByKey.keySet().retainAll(counts.keySet());
     classifyEntries(session, functions.getFirst(), counts.keySet());
     counts.keySet().removeIf(key -> describeCalls(key, 1).isEmpty());
     return Optional.of(counts);
+  }
+
+  /** Returns when all entries were last reset, in microseconds, as of the last call counts. */
+  long getResetTime() {
+    return resetTime;
   }
 
   List<ShapeUsage> describeCalls(String key, long callCount) {

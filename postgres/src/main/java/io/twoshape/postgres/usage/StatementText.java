@@ -2,6 +2,8 @@ package io.twoshape.postgres.usage;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -13,8 +15,14 @@ import java.util.regex.Pattern;
  *
  * @param names the identifiers and keywords, as the catalog would store them, except aliases
  * @param redacted the text with a question mark for each literal, and without comments
+ * @param qualifiersByName the names before each name's dots; an empty one for a use without any
+ * @param predecessorsByName the tokens directly before each name, as a relation is before its alias
  */
-record StatementText(Set<String> names, String redacted) {
+record StatementText(
+    Set<String> names,
+    String redacted,
+    SetMultimap<String, String> qualifiersByName,
+    SetMultimap<String, String> predecessorsByName) {
   /** A literal or comment ends with the text at the latest. */
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -38,7 +46,11 @@ record StatementText(Set<String> names, String redacted) {
   static StatementText parse(String text) {
     Set<String> names = new HashSet<>();
     StringBuilder redacted = new StringBuilder();
+    SetMultimap<String, String> qualifiers = HashMultimap.create();
+    SetMultimap<String, String> predecessors = HashMultimap.create();
     boolean followsAs = false;
+    boolean followsDot = false;
+    String lastName = "";
     for (Matcher token = TOKEN.matcher(text); token.find(); ) {
       if (hasUncertainEnd(token)) {
         redacted.append('?');
@@ -46,15 +58,29 @@ record StatementText(Set<String> names, String redacted) {
       }
       String word = token.group("word");
       String quoted = token.group("quoted");
-      if (!followsAs && (word != null || quoted != null)) {
-        names.add(word != null ? Ascii.toLowerCase(word) : quoted.replace("\"\"", "\""));
-      }
       String shown = redactToken(token);
+      if (word != null || quoted != null) {
+        String name = word != null ? Ascii.toLowerCase(word) : quoted.replace("\"\"", "\"");
+        if (!followsAs) {
+          names.add(name);
+          qualifiers.put(name, followsDot ? lastName : "");
+        }
+        if (!followsDot) {
+          predecessors.put(name, lastName);
+        }
+        lastName = "as".equalsIgnoreCase(word) ? lastName : name;
+      } else if (!shown.isBlank() && !shown.equals(".")) {
+        lastName = shown;
+      }
+      followsDot = shown.isBlank() ? followsDot : shown.equals(".");
       followsAs = shown.isBlank() ? followsAs : "as".equalsIgnoreCase(word);
       redacted.append(shown);
     }
     return new StatementText(
-        names, LITERAL_LIST.matcher(SPACE.trimAndCollapseFrom(redacted, ' ')).replaceAll("?"));
+        names,
+        LITERAL_LIST.matcher(SPACE.trimAndCollapseFrom(redacted, ' ')).replaceAll("?"),
+        qualifiers,
+        predecessors);
   }
 
   boolean isWrite() {
