@@ -276,7 +276,7 @@ final class ConversionIT extends ShapeFixture {
               read.migration(),
               read.plan(),
               CatalogTable.readTable(driver, "public.t"));
-      String script = new ShapeRepairs(driver, mixed).planReinstallation(0);
+      String script = new ShapeRepairs(driver, mixed).planReinstallation(0, true, true);
       assertThatThrownBy(() -> driver.execute("SELECT twoshape.run_script(?)", script))
           .hasMessageContaining("another table has replaced");
       assertThatThrownBy(
@@ -347,10 +347,12 @@ final class ConversionIT extends ShapeFixture {
   @Test
   void contractSplitsTheLastOldShapeWrites() {
     migrateTo(Phase.SITE_CUTOVER, ADDRESS_TABLE, readAddressPlan());
-    shard.setPaused(true);
+    stopDriver();
     oldApp.execute(
         "INSERT INTO t SELECT id, id || ' Elm St, Boston, MA 02108' FROM generate_series(2, 1000) AS id");
-    shard.applyTransition(new Transition.Advance(false));
+    shard.commitTransition(new Transition.Advance(false));
+    shard.startNextTerm();
+    shard.awaitEpoch(Site.A);
     assertThat(newApp.queryLong("SELECT count(city) FROM t")).isEqualTo(1000);
   }
 

@@ -74,7 +74,7 @@ final class UpgradeRemediesIT extends ShapeFixture {
     awaitRefinement();
     assertThat(
             newApp.queryTexts(
-                "UPDATE t SET street = '5 Ash St', city = 'Salem', address_unparsed = NULL RETURNING id"))
+                "UPDATE t SET street = '5 Ash St', city = 'Salem', (unit, region, postal_code, country) = (unit, region, postal_code, country), address_unparsed = NULL RETURNING id"))
         .hasSize(5);
   }
 

@@ -35,7 +35,8 @@ public record RepairRunner(
 
   public void reinstallShape(ShapeRepairs repairs) {
     boolean converts = convertsRows(repairs.layout());
-    String reinstallation = repairs.planReinstallation(converts ? control.lossFenceId() : 0);
+    String reinstallation =
+        repairs.planReinstallation(converts ? control.lossFenceId() : 0, isPrimary, converts);
     if (!reinstallation.isEmpty()) {
       runScript(reinstallation + (converts ? repairs.planKeyReplacement() : ""));
     }

@@ -20,14 +20,14 @@ public record ShapeUpgrade(SqlSession session, ShapeLayout layout) {
     }
     runner.runScript(
         runner.convertsRows(layout)
-            ? planScript(runner.control().lossFenceId())
+            ? planScript(runner.control().lossFenceId(), /* converts= */ true)
                 + new ShapeRepairs(session, layout).planKeyReplacement()
-            : planScript(0));
+            : planScript(0, /* converts= */ false));
     return true;
   }
 
   /** Throws instead of making clients queue behind a holder of the table's lock. */
-  private String planScript(long lossFenceId) {
+  private String planScript(long lossFenceId, boolean converts) {
     Optional<String> holder = TableLock.findHolder(session, layout.stored());
     if (holder.isPresent()) {
       throw new DatabaseException(
@@ -35,6 +35,7 @@ public record ShapeUpgrade(SqlSession session, ShapeLayout layout) {
               .formatted(layout.stored().quoteName(), holder.get()));
     }
     return TableLock.formatLock(layout)
+        + new BypassRecord(layout).formatRecording(converts)
         + formatChanges(lossFenceId)
         + "SELECT twoshape.send_upgrade_script(%s);\n".formatted(Sql.quoteText(formatChanges(0)));
   }

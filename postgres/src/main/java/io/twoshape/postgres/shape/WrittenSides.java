@@ -121,7 +121,7 @@ record WrittenSides(ShapeLayout layout, Translation translation) {
         ELSE
           source_changed := %4$s;
           target_changed := %5$s;
-          %10$s
+          %10$s%11$s
           IF has_outdated_stamp THEN
             source_changed := source_changed OR %8$s;
             target_changed := target_changed OR %9$s;
@@ -143,6 +143,10 @@ record WrittenSides(ShapeLayout layout, Translation translation) {
             Translation.CARRIED_ORIGIN,
             stamp.formatUntranslatedSources(translation, "OLD"),
             stamp.formatUntranslatedTargets(translation, "OLD"),
-            clientRules);
+            clientRules,
+            new UnconvertedRowGuard(layout, translation).formatCheck()
+                + (translation.isDeferred()
+                    ? new RefinedRowGuard(layout, translation).formatCheck()
+                    : ""));
   }
 }

@@ -102,7 +102,7 @@ final class DirectConverter {
     List<String> texts =
         deferred.stream().map(each -> "t." + each.sources().getFirst().quoteName()).toList();
     String filter =
-        " FILTER (WHERE t.%s = '' AND num_nonnulls(%s) = 0%s)"
+        " FILTER (WHERE t.%s = '' AND num_nonnulls(%s) = 0 AND %s)"
             .formatted(
                 RowStamp.COLUMN.quoteName(),
                 Sql.formatList(
@@ -112,12 +112,7 @@ final class DirectConverter {
                             + each.origin().quoteName()
                             + ", "
                             + CatalogColumn.formatReferences("t", each.targets())),
-                texts.stream()
-                    .map(
-                        text ->
-                            " AND (octet_length(%s) > %s) IS NOT TRUE"
-                                .formatted(text, TEXT_BYTES_MAX))
-                    .collect(Collectors.joining()));
+                FetchedText.formatCondition(rowConverter.listDeferredSources(), TEXT_BYTES_MAX));
     return "count(*)%1$s, array_agg(t.ctid)%1$s::text, array_agg(t.xmin)%1$s::text"
             .formatted(filter)
         + texts.stream()

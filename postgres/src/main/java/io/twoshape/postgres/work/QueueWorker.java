@@ -84,10 +84,14 @@ final class QueueWorker extends Reconciler {
     }
     // The scan queues the rows that it skips, so its state is read before the queue.
     Progress scan = progress.get();
-    if (epoch.sealed()
-        || scan.attempt() != Objects.requireNonNull(tables.getFirst().migration()).attempt()) {
+    boolean hasScan =
+        scan.attempt() == Objects.requireNonNull(tables.getFirst().migration()).attempt();
+    if (epoch.sealed() || !hasScan) {
       readiness = Readiness.UNKNOWN;
-      return IDLE_DELAY;
+      // No scan starts during a pause.
+      if (epoch.sealed() || !orders.work().paused()) {
+        return IDLE_DELAY;
+      }
     }
     if (epoch.primarySite() != lastSite) {
       lastSite = epoch.primarySite();
@@ -106,7 +110,8 @@ final class QueueWorker extends Reconciler {
     int entryCount = 0;
     boolean metLockedParent = false;
     for (ShapeLayout layout : layouts) {
-      if (!orders.work().paused() && layout.needsConversion()) {
+      // Refinement completes the clients' writes, so it continues during a pause.
+      if (orders.work().paused() ? hasDeferredTranslation(layout) : layout.needsConversion()) {
         TableQueue queue =
             queuesByTableId.computeIfAbsent(layout.table().id(), _ -> new TableQueue());
         entryCount += queue.convertBatch(session, layout, epoch, fence);
@@ -115,7 +120,7 @@ final class QueueWorker extends Reconciler {
     }
     removedCount.addAndGet(entryCount);
     lastEntryNanos = entryCount > 0 ? startNanos : lastEntryNanos;
-    if (epoch.phase() == Phase.EXPAND && startNanos - readinessDueNanos >= 0) {
+    if (hasScan && epoch.phase() == Phase.EXPAND && startNanos - readinessDueNanos >= 0) {
       long checkStartNanos = System.nanoTime();
       readiness =
           new Readiness(
@@ -133,12 +138,14 @@ final class QueueWorker extends Reconciler {
       return IDLE_INTERVAL;
     }
     // A long list of failed rows makes each poll expensive.
-    return (layouts.stream()
-                .flatMap(layout -> layout.listTranslations().stream())
-                .anyMatch(Translation::isDeferred)
+    return (layouts.stream().anyMatch(QueueWorker::hasDeferredTranslation)
             ? computePollInterval()
             : IDLE_INTERVAL)
         .plusNanos(epoch.phase() == Phase.EXPAND ? 4 * (System.nanoTime() - startNanos) : 0);
+  }
+
+  private static boolean hasDeferredTranslation(ShapeLayout layout) {
+    return layout.listTranslations().stream().anyMatch(Translation::isDeferred);
   }
 
   private static long computeBreakEnd(long startNanos) {

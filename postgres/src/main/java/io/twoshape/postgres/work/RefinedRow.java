@@ -1,8 +1,8 @@
 package io.twoshape.postgres.work;
 
-import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.Translation;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,24 +24,27 @@ record RefinedRow(String key, boolean unparsed, boolean valid) {
   private static List<RefinedRow> checkPart(
       SqlSession session, ShapeLayout layout, Translation translation, KeyRange range) {
     return session.queryRows(
-        "SELECT %s, t.%s IS DISTINCT FROM %s, %s, %s %s"
+        "SELECT %s, t.%s IS NOT NULL, t.%s IS DISTINCT FROM %s OR NOT %s, %s %s"
             .formatted(
                 range.table().formatJsonKey("t"),
+                translation.targets().getLast().quoteName(),
                 translation.origin().quoteName(),
                 layout.migration().attempt(),
-                CatalogColumn.formatReferences("t", translation.sources()),
-                CatalogColumn.formatReferences("t", translation.targets()),
+                FetchedText.formatCondition(translation.listColumns(), FetchedText.BYTES_MAX),
+                Sql.formatList(
+                    translation.listColumns(),
+                    column -> FetchedText.formatValue("t." + column.quoteName())),
                 range.formatClauses()),
         row -> {
-          String text = row.getString(3);
+          String text = row.getString(4);
           List<@Nullable String> targets = new ArrayList<>();
           for (int index = 0; index < translation.targets().size(); index++) {
-            targets.add(row.getString(4 + index));
+            targets.add(row.getString(5 + index));
           }
           return new RefinedRow(
               row.getString(1),
-              targets.getLast() != null,
-              row.getBoolean(2)
+              row.getBoolean(2),
+              row.getBoolean(3)
                   || targets.equals(translation.keepUnparsed(text))
                   || targets.equals(translation.refineText(text)));
         },

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts rows by updating them, which fires the trigger, and supplies the values that only Java
  * can compute. No lock is held between reading a row and updating it: the update skips a row that
- * has changed or is locked, and queues it.
+ * has another text or is locked, and queues it.
  */
 final class RowConverter {
   /** {@code lostRaceCount} of the rows were queued instead of converted. */
@@ -41,9 +42,7 @@ final class RowConverter {
    */
   private static final String ROW_ERROR_STATES = "(22|23|54|2F|38|39|P0).*";
 
-  /**
-   * A row's key, xmin and written fields. A table rewrite keeps the first two, but not the ctid.
-   */
+  /** A row's key, version and written fields. */
   private static final int ID_COLUMN_COUNT = 3;
 
   /** A batch holds its row locks for about 20 ms. */
@@ -58,18 +57,26 @@ final class RowConverter {
 
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String CHECK_VIOLATION = "23514";
-  private static final String INVALID_XMIN = "0";
+  private static final String INVALID_VERSION = "";
+
+  /** A wait for a row's lock is followed by this many times its time without another wait. */
+  private static final int WAIT_BREAK_FACTOR = 4;
 
   /**
    * @param alternatives the row's values in a batch, the preferred ones first
    */
-  private record RowUpdate(List<List<@Nullable String>> alternatives, List<String> entryIds) {}
+  private record RowUpdate(List<List<@Nullable String>> alternatives, List<String> entryIds) {
+    @Nullable String getKey() {
+      return alternatives.getFirst().getFirst();
+    }
+  }
 
   private final ShapeLayout layout;
   private final String fence;
   private final List<Translation> deferred;
   private final AtomicBoolean metLockedParent = new AtomicBoolean();
   private volatile @Nullable ForeignKeyChecks keptKeyChecks;
+  private long waitDueNanos = System.nanoTime();
 
   /** Every update runs after the statement {@code fence}, in the same transaction. */
   RowConverter(ShapeLayout layout, String fence) {
@@ -93,7 +100,7 @@ final class RowConverter {
               part.listParameters());
       rowCount += rows.size();
       for (List<RowUpdate> batch : Lists.partition(rows, BATCH_ROW_COUNT)) {
-        lostRaceCount += updateRows(session, batch);
+        lostRaceCount += updateRows(session, batch, /* waitsForLock= */ false).size();
       }
     }
     return new Counts(rowCount, lostRaceCount);
@@ -136,7 +143,7 @@ final class RowConverter {
     return error.getSqlState().matches(ROW_ERROR_STATES);
   }
 
-  private List<CatalogColumn> listDeferredSources() {
+  List<CatalogColumn> listDeferredSources() {
     return deferred.stream().map(translation -> translation.sources().getFirst()).toList();
   }
 
@@ -164,8 +171,26 @@ final class RowConverter {
                         KeyRange.FETCHED_BYTES_MAX),
             this::refineRow,
             entryIds);
+    List<RowUpdate> queued = updateRows(session, rows, /* waitsForLock= */ false);
     return rows.stream().mapToInt(row -> row.entryIds().size()).sum()
-        - (int) updateRows(session, rows);
+        - queued.size()
+        + (updateLockedRow(session, queued) ? 1 : 0);
+  }
+
+  /**
+   * Clients can keep a row locked without a break, so one of {@code rows} gets a transaction of its
+   * own that waits. Returns whether that has converted it.
+   */
+  private boolean updateLockedRow(SqlSession session, List<RowUpdate> rows) {
+    long startNanos = System.nanoTime();
+    if (rows.isEmpty() || startNanos - waitDueNanos < 0) {
+      return false;
+    }
+    RowUpdate row = rows.get(ThreadLocalRandom.current().nextInt(rows.size()));
+    boolean isConverted = updateRows(session, List.of(row), /* waitsForLock= */ true).isEmpty();
+    long endNanos = System.nanoTime();
+    waitDueNanos = endNanos + WAIT_BREAK_FACTOR * (endNanos - startNanos);
+    return isConverted;
   }
 
   /** Returns whether a locked parent has made it queue a row again, since the last call. */
@@ -178,17 +203,28 @@ final class RowConverter {
   }
 
   private String formatSelectList(String writtenFields, String entryIds) {
-    return "SELECT %s, t.xmin, %s, %s::text[]"
-            .formatted(layout.stored().formatQueueKey("t"), writtenFields, entryIds)
+    String fetchedFields = FetchedText.formatValue(writtenFields);
+    return "SELECT %s, CASE WHEN t.xmin IS NOT NULL THEN %s END, %s, %s::text[]"
+            .formatted(
+                layout.stored().formatQueueKey("t"), formatVersion(), fetchedFields, entryIds)
         + deferred.stream()
             .map(
                 translation ->
-                    ", t.%s, ARRAY(SELECT jsonb_array_elements_text(%s -> '%s'))"
+                    ", %s, ARRAY(SELECT jsonb_array_elements_text(%s -> '%s'))"
                         .formatted(
-                            translation.sources().getFirst().quoteName(),
-                            writtenFields,
+                            FetchedText.formatValue(
+                                "t." + translation.sources().getFirst().quoteName()),
+                            fetchedFields,
                             translation.origin().name()))
             .collect(Collectors.joining());
+  }
+
+  /** Java's values depend only on the texts, so an update of other columns keeps the version. */
+  private String formatVersion() {
+    return deferred.isEmpty()
+        ? "'0'::text"
+        : "to_hex(hash_array_extended(%s, 0))"
+            .formatted(CatalogColumn.formatTextArray("t", listDeferredSources()));
   }
 
   /**
@@ -233,25 +269,36 @@ final class RowConverter {
     values.addAll(targets);
   }
 
-  /** Returns the number of rows that were queued again. Bisects a batch in which a row fails. */
-  private long updateRows(SqlSession session, List<RowUpdate> rows) {
+  /**
+   * Returns the rows that were queued again, with their new entries. Bisects a batch in which a row
+   * fails. With {@code waitsForLock}, {@code rows} must have one element.
+   */
+  private List<RowUpdate> updateRows(
+      SqlSession session, List<RowUpdate> rows, boolean waitsForLock) {
     if (rows.isEmpty()) {
-      return 0;
+      return List.of();
     }
     RowUpdate first = rows.getFirst();
-    Object[] arrays =
+    Stream<?> arrays =
         Stream.concat(
-                IntStream.range(0, first.alternatives().getFirst().size())
-                    .mapToObj(
-                        index ->
-                            rows.stream()
-                                .map(row -> row.alternatives().getFirst().get(index))
-                                .toList()),
-                Stream.of(rows.stream().flatMap(row -> row.entryIds().stream()).toList()))
-            .toArray();
+            IntStream.range(0, first.alternatives().getFirst().size())
+                .mapToObj(
+                    index ->
+                        rows.stream()
+                            .map(row -> row.alternatives().getFirst().get(index))
+                            .toList()),
+            Stream.of(rows.stream().flatMap(row -> row.entryIds().stream()).toList()));
     try {
       ForeignKeyChecks keyChecks = getKeyChecks(session);
-      return session.queryLong(formatPreamble(keyChecks) + formatUpdate(keyChecks), arrays);
+      return session
+          .queryRows(
+              formatPreamble(keyChecks)
+                  + (waitsForLock ? formatLockWait() : "")
+                  + formatUpdate(keyChecks),
+              result -> readQueuedRows(result, rows),
+              Stream.concat(waitsForLock ? Stream.of(first.getKey()) : Stream.empty(), arrays)
+                  .toArray())
+          .getFirst();
     } catch (DatabaseException e) {
       keptKeyChecks = null;
       boolean isLocked = e.getSqlState().equals(LOCK_NOT_AVAILABLE);
@@ -260,17 +307,20 @@ final class RowConverter {
       }
       if (rows.size() > 1) {
         return Lists.partition(rows, Math.ceilDiv(rows.size(), 2)).stream()
-            .mapToLong(half -> updateRows(session, half))
-            .sum();
+            .flatMap(half -> updateRows(session, half, waitsForLock).stream())
+            .toList();
       }
       if (isLocked) {
-        // No row has this xmin, so the statement queues it again, as it does a changed row.
+        // No row has this version, so the statement queues it again, as it does a changed row.
         List<@Nullable String> values = new ArrayList<>(first.alternatives().getFirst());
-        if (INVALID_XMIN.equals(values.set(1, INVALID_XMIN))) {
+        if (INVALID_VERSION.equals(values.set(1, INVALID_VERSION))) {
           throw e;
         }
         metLockedParent.set(true);
-        return updateRows(session, List.of(new RowUpdate(List.of(values), first.entryIds())));
+        return updateRows(
+            session,
+            List.of(new RowUpdate(List.of(values), first.entryIds())),
+            /* waitsForLock= */ false);
       }
       if (first.alternatives().size() > 1) {
         return updateRows(
@@ -278,22 +328,41 @@ final class RowConverter {
             List.of(
                 new RowUpdate(
                     first.alternatives().subList(1, first.alternatives().size()),
-                    first.entryIds())));
+                    first.entryIds())),
+            waitsForLock);
       }
       session.execute(
           fence
               + "DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[]); SELECT twoshape.enqueue_row(?, ?::jsonb, ?, NULL, ?)",
           first.entryIds(),
           layout.migration().attempt(),
-          first.alternatives().getFirst().getFirst(),
+          first.getKey(),
           UPDATE_FAILURE
               + e.getSqlState()
               + (e.getSqlState().equals(CHECK_VIOLATION)
                   ? "; correct the row, or drop the CHECK and add it as NOT VALID from dual-shape on"
                   : ""),
           layout.table().id());
-      return 0;
+      return List.of();
     }
+  }
+
+  private static List<RowUpdate> readQueuedRows(ResultSet result, List<RowUpdate> rows)
+      throws SQLException {
+    List<String> keys = SqlSession.readTexts(result, 1);
+    List<String> entryIds = SqlSession.readTexts(result, 2);
+    return rows.stream()
+        .filter(row -> keys.contains(row.getKey()))
+        .map(
+            row ->
+                new RowUpdate(
+                    row.alternatives(), List.of(entryIds.get(keys.indexOf(row.getKey())))))
+        .toList();
+  }
+
+  private String formatLockWait() {
+    return "SELECT twoshape.wait_for_row(t.tableoid, t.ctid) FROM (SELECT ?::jsonb) AS batch (key), %s WHERE %s;\n"
+        .formatted(layout.stored().formatSource(), layout.stored().formatKeyMatch("batch.key"));
   }
 
   private String formatUpdate(ForeignKeyChecks keyChecks) {
@@ -316,29 +385,41 @@ final class RowConverter {
       String isWritten =
           "t.%s < 0 OR %s"
               .formatted(origin, new RowStamp(layout).formatUntranslatedTargets(translation, "t"));
-      String unlessWritten = "%s = CASE WHEN %s THEN %s ELSE batch.value_%s END";
+      String unlessWritten = "%s = CASE WHEN %s THEN %s ELSE %s END";
       valueNames.append(", value_").append(valueCount);
       assignments.add(
-          unlessWritten.formatted(origin, isWritten, recheck, valueCount++ + "::bigint"));
+          unlessWritten.formatted(
+              origin, isWritten, recheck, "batch.value_" + valueCount++ + "::bigint"));
+      List<String> values = new ArrayList<>();
       for (CatalogColumn target : translation.targets()) {
         valueNames.append(", value_").append(valueCount);
+        values.add("batch.value_" + valueCount++);
+        // Java has got null for a text that it cannot read.
+        String value =
+            values.size() < translation.targets().size()
+                ? values.getLast()
+                : "CASE WHEN num_nonnulls(%s) = 0 THEN t.%s ELSE %s END"
+                    .formatted(
+                        String.join(", ", values),
+                        translation.sources().getFirst().quoteName(),
+                        values.getLast());
         assignments.add(
             unlessWritten.formatted(
-                target.quoteName(), isWritten, "t." + target.quoteName(), valueCount++));
+                target.quoteName(), isWritten, "t." + target.quoteName(), value));
       }
     }
     List<CatalogColumn> key = layout.stored().key();
     return """
         WITH batch (key, version, written_fields%1$s) AS (
-          SELECT * FROM unnest(?::jsonb[], ?::xid[], ?::jsonb[]%2$s) AS item (key, version) WHERE version IS NOT NULL),
+          SELECT * FROM unnest(?::jsonb[], ?::text[], ?::jsonb[]%2$s) AS item (key, version) WHERE version IS NOT NULL),
         unchanged AS (SELECT batch.*, t.* FROM batch, LATERAL (
-          SELECT t.tableoid, t.ctid, %8$s FROM %3$s WHERE %4$s AND t.xmin = batch.version OFFSET 0) AS t (leaf_id, row_id, %9$s)),
+          SELECT t.tableoid, t.ctid, %8$s FROM %3$s WHERE %4$s AND %12$s = batch.version OFFSET 0) AS t (leaf_id, row_id, %9$s)),
         locked AS MATERIALIZED (SELECT * FROM unchanged
           WHERE ((leaf_id, row_id) IN (SELECT leaf_id, twoshape.lock_rows(leaf_id, array_agg(row_id)) FROM unchanged GROUP BY leaf_id)) IS TRUE),
         updated AS (UPDATE %3$s SET %5$s FROM locked AS batch WHERE (%8$s) = (%9$s) RETURNING batch.key%10$s),
         dequeued AS (DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[])),
-        queued AS (INSERT INTO twoshape.queue (attempt, key, written_fields, table_number) SELECT %6$s, key, written_fields, %11$s FROM batch WHERE key NOT IN (SELECT key FROM updated) RETURNING 1)
-        SELECT count(*), twoshape.raise_if_present(coalesce(twoshape.find_disabled_trigger(%7$s), twoshape.find_fired_trigger(%7$s))) FROM queued
+        queued AS (INSERT INTO twoshape.queue (attempt, key, written_fields, table_number) SELECT %6$s, key, written_fields, %11$s FROM batch WHERE key NOT IN (SELECT key FROM updated) RETURNING id, key)
+        SELECT coalesce(array_agg(key::text), '{}'), coalesce(array_agg(id::text), '{}'), twoshape.raise_if_present(coalesce(twoshape.find_disabled_trigger(%7$s), twoshape.find_fired_trigger(%7$s))) FROM queued
         """
         .formatted(
             valueNames,
@@ -351,6 +432,7 @@ final class RowConverter {
             CatalogColumn.formatReferences("t", key),
             Sql.formatList(key, column -> ShapeLayout.COLUMN_PREFIX + "key_" + key.indexOf(column)),
             keyChecks.formatChecks(),
-            layout.table().id());
+            layout.table().id(),
+            formatVersion());
   }
 }

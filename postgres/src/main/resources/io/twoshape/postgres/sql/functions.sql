@@ -21,6 +21,30 @@ BEGIN
     twoshape.get_accessible_table(leaf_id)) USING leaf_id, row_ids;
 END $$;
 
+-- Tries to lock a row that clients keep locked. If one of them updates it meanwhile, the query returns no row, but
+-- keeps the lock on the new version.
+CREATE OR REPLACE FUNCTION twoshape.wait_for_row(leaf_id oid, row_id tid) RETURNS void LANGUAGE plpgsql
+SET lock_timeout = '50ms' AS $$
+BEGIN
+  EXECUTE format('SELECT FROM %s WHERE tableoid = $1 AND ctid = $2 FOR NO KEY UPDATE', twoshape.get_accessible_table(leaf_id))
+  USING leaf_id, row_id;
+EXCEPTION WHEN lock_not_available OR serialization_failure THEN
+  RETURN;
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.has_utf8_form(value text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN convert_to(value, 'UTF8') IS NOT NULL;
+EXCEPTION WHEN data_exception THEN
+  RETURN false;
+END $$;
+
+-- See FetchedText. The planner inlines this function.
+CREATE OR REPLACE FUNCTION twoshape.is_fetchable(value text, byte_count_max int) RETURNS boolean LANGUAGE sql STABLE
+RETURN CASE WHEN octet_length(value) > byte_count_max THEN false
+            WHEN value IS NULL OR getdatabaseencoding() = 'UTF8' OR value COLLATE "C" ~ '^[ -~]*$' THEN true
+            ELSE twoshape.has_utf8_form(value) END;
+
 -- Conversion retries the rows of a statement that fails with this state.
 CREATE OR REPLACE FUNCTION twoshape.refuse_outdated_key_checks() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN

@@ -1,0 +1,195 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.RowProblem;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Refinement is a write that no client can detect, so it must commute with theirs. */
+final class RefinementRaceIT extends ShapeFixture {
+  private static final String TABLE =
+      "CREATE TABLE t (id int PRIMARY KEY, address text, scan_count int NOT NULL DEFAULT 0)";
+  private static final String TEXT = "88 Pine St, Apt 4B, Seattle, WA 98101";
+  private static final String SPLIT = "88 Pine St|Apt 4B|Seattle|WA|98101";
+  private static final String DENVER = "9 Oak Ave|Denver|CO|80202";
+  private static final String DENVER_FIELDS =
+      "street = '9 Oak Ave', city = 'Denver', region = 'CO', postal_code = '80202', address_unparsed = NULL";
+  private static final String COLUMNS =
+      "street, unit, city, region, postal_code, country, address_unparsed";
+  private static final String REFUSED = "23514";
+  private static final String NOT_SPLIT = "40001";
+
+  /**
+   * A save of row {@code %d} by a client that has loaded it unparsed, into table loaded.
+   *
+   * @param earlyResult the row or the SQLSTATE, if the save precedes the refinement
+   */
+  private record Save(String statement, String earlyResult, String lateResult) {
+    static Save createUpdate(String assignments, String earlyResult, String lateResult) {
+      return new Save("UPDATE t SET " + assignments + " WHERE id = %d", earlyResult, lateResult);
+    }
+
+    static Save createWholeRowUpdate(String columns) {
+      return createUpdate(
+          "(%1$s) = (SELECT %1$s FROM loaded WHERE loaded.id = t.id)".formatted(columns),
+          SPLIT,
+          SPLIT);
+    }
+  }
+
+  private static final List<Save> SAVES =
+      List.of(
+          Save.createWholeRowUpdate(COLUMNS),
+          new Save(
+              "INSERT INTO t (id, %1$s) SELECT id, %1$s FROM loaded WHERE id = %%d ON CONFLICT (id) DO UPDATE SET (%1$s) = (%2$s)"
+                  .formatted(COLUMNS, COLUMNS.replaceAll("\\w+", "excluded.$0")),
+              SPLIT,
+              SPLIT),
+          Save.createUpdate(DENVER_FIELDS + ", unit = NULL, country = NULL", DENVER, DENVER),
+          Save.createUpdate(DENVER_FIELDS + ", unit = NULL", DENVER, DENVER),
+          Save.createUpdate(DENVER_FIELDS, DENVER, REFUSED),
+          Save.createUpdate(
+              "street = '88 Pine St', city = 'Seattle', region = 'WA', postal_code = '98101', address_unparsed = NULL",
+              "88 Pine St|Seattle|WA|98101",
+              REFUSED),
+          Save.createUpdate(
+              "(%s) = (NULL, NULL, NULL, NULL, NULL, NULL, NULL)".formatted(COLUMNS), "", ""),
+          Save.createUpdate(
+              "(%s) = (NULL, NULL, NULL, NULL, NULL, NULL, 'barn')".formatted(COLUMNS),
+              "barn",
+              "barn"),
+          Save.createUpdate("address_unparsed = NULL", "", REFUSED),
+          Save.createUpdate("address_unparsed = 'barn'", "barn", REFUSED),
+          Save.createUpdate("unit = 'Apt 5'", REFUSED, SPLIT.replace("4B", "5")),
+          Save.createUpdate("unit = NULL", NOT_SPLIT, SPLIT.replace("Apt 4B|", "")),
+          Save.createUpdate("scan_count = 1", SPLIT, SPLIT));
+
+  private static final List<Save> TABLE_SAVES =
+      List.of(
+          Save.createWholeRowUpdate("address, " + COLUMNS),
+          Save.createWholeRowUpdate("address, twoshape_origin_4, twoshape_stamp, " + COLUMNS));
+
+  RefinementRaceIT() throws Exception {}
+
+  /** Refinement splits the text anew, or carries its edit into the fields that a client wrote. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", TABLE_ACCESS})
+  void saveGivesOneRowOrAnErrorInEveryOrder(String access) {
+    migrateTo(Phase.DUAL_SHAPE, TABLE, readAddressPlan() + access);
+    List<Save> saves =
+        access.isEmpty() ? SAVES : Stream.concat(SAVES.stream(), TABLE_SAVES.stream()).toList();
+    int rowCount = 4 * saves.size();
+    stopDriver();
+    oldApp.execute("INSERT INTO t (id) SELECT generate_series(0, ? - 1)", rowCount);
+    newApp.execute(
+        "UPDATE t SET street = '87 Pine St', unit = 'Apt 4B', city = 'Seattle', region = 'WA', postal_code = '98101' WHERE id % 4 > 1");
+    oldApp.execute("UPDATE t SET address = ?", TEXT);
+    newApp.execute("CREATE TEMP TABLE loaded AS TABLE t");
+
+    List<String> errors = new ArrayList<>();
+    for (int id = 0; id < rowCount; id++) {
+      errors.add(id % 2 == 0 ? trySave(saves.get(id / 4), id) : "");
+    }
+    shard.startNextTerm();
+    awaitRefinement();
+    for (int id = 1; id < rowCount; id += 2) {
+      errors.set(id, trySave(saves.get(id / 4), id));
+    }
+    awaitRefinement();
+
+    for (int id = 0; id < rowCount; id++) {
+      Save save = saves.get(id / 4);
+      String row = readRow(id);
+      assertThat(errors.get(id).isEmpty() ? row : errors.get(id))
+          .as("row %d after %s", id, save.statement())
+          .isEqualTo(id % 2 == 0 ? save.earlyResult() : save.lateResult());
+      assertThat(errors.get(id).isEmpty() || row.equals(SPLIT)).as("refused row %d", id).isTrue();
+    }
+    assertThat(shard.verifyRows().mismatch()).isEmpty();
+  }
+
+  @Test
+  void refinementContinuesDuringAPause() {
+    shard.setPaused(true);
+    shard.createTables(ADDRESS_TABLE);
+    shard.startMigration(readAddressPlan());
+    oldApp.execute("INSERT INTO t VALUES (2, ?)", TEXT);
+    awaitRefinement();
+    assertThat(readRow(2)).isEqualTo(SPLIT);
+    assertThat(oldApp.queryTexts("SELECT twoshape_stamp FROM t WHERE id = 1")).containsExactly("");
+  }
+
+  /** A client commits only once another session waits, so the row is never free. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", TABLE_ACCESS})
+  void rowThatClientsKeepLockedIsSplit(String access) {
+    migrateTo(Phase.DUAL_SHAPE, TABLE, readAddressPlan() + access);
+    stopDriver();
+    oldApp.execute("INSERT INTO t VALUES (1, ?), (2, ?), (3, ?)", TEXT, TEXT, TEXT);
+    oldApp.execute("BEGIN; SELECT FROM t WHERE id = 2 FOR UPDATE");
+    SqlSession counter = shard.connect(Site.A, "admin", "public");
+    String update = "BEGIN; UPDATE t SET scan_count = scan_count + 1 WHERE id = 1";
+    counter.execute(update);
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              while (isRunning.get()) {
+                if (counter.queryBoolean(
+                    "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND transactionid = pg_current_xact_id()::xid)")) {
+                  counter.execute("COMMIT; SELECT pg_sleep(0.01); " + update);
+                }
+              }
+            },
+            Thread::startVirtualThread);
+    shard.startNextTerm();
+    try {
+      shard.waitUntil(() -> readRow(1).equals(SPLIT) && readRow(3).equals(SPLIT));
+    } finally {
+      isRunning.set(false);
+    }
+    writer.join();
+  }
+
+  @Test
+  void textThatIsTooLongStaysUnparsedWithoutBeingRead() {
+    String longText = "'1 ' || repeat('Elm ', 70000) || 'St, Boston, MA 02108'";
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        TABLE + "; INSERT INTO t VALUES (1, %s)".formatted(longText),
+        readAddressPlan());
+    oldApp.execute("INSERT INTO t VALUES (2, %s), (3, ?)".formatted(longText), TEXT);
+    awaitRefinement();
+    assertThat(readRow(3)).isEqualTo(SPLIT);
+    assertThat(newApp.queryLong("SELECT count(*) FROM t WHERE address_unparsed = " + longText))
+        .isEqualTo(2);
+    assertThat(shard.verifyRows().unparsedCount()).isEqualTo(2);
+    assertThat(listProblemKeys(RowProblem.FAILED)).isEmpty();
+  }
+
+  private String trySave(Save save, int id) {
+    try {
+      newApp.execute(save.statement().formatted(id));
+      return "";
+    } catch (DatabaseException e) {
+      return e.getSqlState();
+    }
+  }
+
+  private String readRow(int id) {
+    return newApp
+        .queryTexts("SELECT concat_ws('|', " + COLUMNS + ") FROM t WHERE id = ?", id)
+        .getFirst();
+  }
+}
