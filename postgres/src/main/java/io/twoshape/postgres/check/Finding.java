@@ -1,10 +1,12 @@
 package io.twoshape.postgres.check;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,6 +58,11 @@ public record Finding(Check check, String object, String message, String remedy)
   }
 
   private static Row readRow(ResultSet row) throws SQLException {
+    // The functions that describe an object ignore the snapshot, and return null once it is dropped.
+    if (Arrays.asList((Object[]) row.getArray(2).getArray()).contains(null)) {
+      throw DatabaseException.createConflict(
+          "an object was dropped during the check " + row.getString(1) + "; try again");
+    }
     return new Row(Check.findById(row.getString(1)).orElseThrow(), SqlSession.readTexts(row, 2));
   }
 }

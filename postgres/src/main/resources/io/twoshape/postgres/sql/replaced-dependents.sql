@@ -39,9 +39,10 @@ FROM plan, objects LEFT JOIN pg_index ON indexrelid = index_id, LATERAL (
   FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
   WHERE (classid = catalog AND objid = id OR classid = 'pg_class'::regclass AND objid = index_id)
     AND refclassid = 'pg_class'::regclass AND refobjid = relation_id AND deptype = 'a') AS used (column_names)
-WHERE column_names && CASE WHEN indisprimary THEN widened ELSE replaced END OR EXISTS (
+-- An object that has been dropped since the snapshot has no definition.
+WHERE definition IS NOT NULL AND (column_names && CASE WHEN indisprimary THEN widened ELSE replaced END OR EXISTS (
   SELECT FROM unnest(?::regclass[], ?::name[]) AS planned (parent_id, parent_column)
     JOIN pg_attribute ON attrelid = parent_id AND attname = parent_column
     JOIN pg_constraint ON confrelid = parent_id AND attnum = ANY (confkey)
-  WHERE catalog = pg_constraint.tableoid AND id = pg_constraint.oid)
+  WHERE catalog = pg_constraint.tableoid AND id = pg_constraint.oid))
 ORDER BY name, 1
