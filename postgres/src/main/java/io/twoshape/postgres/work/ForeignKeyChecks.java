@@ -10,7 +10,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the foreign keys on translated columns, which the replica role of a conversion skips. */
+/**
+ * Checks the constraints on translated columns that PostgreSQL enforces by triggers, which the
+ * replica role of a conversion skips: foreign keys, and deferrable unique or exclusion constraints.
+ */
 public final class ForeignKeyChecks {
   /**
    * The statement's snapshot has the row before the update, and an unchanged value needs no check.
@@ -38,6 +41,39 @@ public final class ForeignKeyChecks {
       WHERE contype = 'f' AND conparentid = 0
       """;
 
+  /** A row's check would miss the other rows of its statement, so only PostgreSQL checks these. */
+  private static final String DEFERRABLE_CONSTRAINTS =
+      """
+      SELECT pg_constraint.oid, EXISTS (
+          SELECT FROM pg_attribute WHERE attrelid = conrelid AND attname = ANY (?::name[]) AND (attnum = ANY (conkey) OR EXISTS (
+            SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = conindid AND refobjid = conrelid AND refobjsubid = attnum))),
+        false, '',
+        (SELECT format('conversion cannot check the deferrable constraint %I without firing trigger %I; drop the constraint until contract, or add it again as NOT DEFERRABLE', conname, tgname)
+         FROM twoshape.list_partition_tree(table_id) AS member JOIN pg_trigger ON tgrelid = member WHERE NOT tgisinternal AND tgenabled = 'O' AND tgname !~ 'twoshape_' LIMIT 1)
+      FROM to_regclass(?) AS table_id, twoshape.list_partition_tree(table_id) AS relation JOIN pg_constraint ON conrelid = relation
+      WHERE contype IN ('p', 'u', 'x') AND condeferrable AND conparentid = 0
+      """;
+
+  /**
+   * The replica role also skips the actions of a key that references the table, so a referenced
+   * value must stay. The driver's own keys are built again after an amendment.
+   */
+  private static final String REFERENCES =
+      """
+      SELECT pg_constraint.oid, has_target, true,
+        format(', CASE WHEN EXISTS (SELECT FROM %s AS stored WHERE %s AND num_nulls(%s) = 0 AND ROW(%3$s) IS DISTINCT FROM ROW(%s)
+                                    AND EXISTS (SELECT FROM %s AS child WHERE %s)) THEN twoshape.refuse_foreign_key() END',
+               table_id, ?::text, stored_names, own_names, conrelid::regclass, child_condition), NULL
+      FROM to_regclass(?) AS table_id JOIN pg_constraint ON confrelid = table_id,
+        LATERAL (SELECT string_agg(format('t.%I', own.attname), ', '), string_agg(format('stored.%I', own.attname), ', '),
+                   string_agg(format('stored.%I OPERATOR(%s.%s) child.%I', own.attname, oprnamespace::regnamespace, oprname, child.attname), ' AND '),
+                   bool_or(own.attname = ANY (?::name[]))
+                 FROM unnest(confkey, conkey, conpfeqop) AS pair (own_number, child_number, operator_id) JOIN pg_operator ON pg_operator.oid = operator_id
+                   JOIN pg_attribute AS own ON own.attrelid = confrelid AND own.attnum = own_number
+                   JOIN pg_attribute AS child ON child.attrelid = conrelid AND child.attnum = child_number) AS key (own_names, stored_names, child_condition, has_target)
+      WHERE contype = 'f' AND conparentid = 0 AND conname !~ '^twoshape_'
+      """;
+
   /** PostgreSQL's own check runs as the parent's owner, but only outside the replica role. */
   private static final String SERVER_CHECK_SETTINGS =
       """
@@ -61,9 +97,20 @@ public final class ForeignKeyChecks {
 
   public ForeignKeyChecks(SqlSession session, ShapeLayout layout) {
     this.layout = layout;
+    String table = layout.stored().quoteName();
+    String sameRow =
+        "(%s) = (%s)"
+            .formatted(
+                CatalogColumn.formatReferences("stored", layout.stored().key()),
+                CatalogColumn.formatReferences("t", layout.stored().key()));
+    List<String> targets =
+        layout.listTranslations().stream()
+            .flatMap(translation -> translation.targets().stream())
+            .map(CatalogColumn::name)
+            .toList();
     keys =
         session.queryRows(
-            CHECKS,
+            String.join("UNION ALL\n", CHECKS, REFERENCES, DEFERRABLE_CONSTRAINTS),
             row ->
                 new ForeignKey(
                     row.getString(1),
@@ -71,15 +118,14 @@ public final class ForeignKeyChecks {
                     row.getBoolean(3),
                     row.getString(4),
                     row.getString(5)),
-            "(%s) = (%s)"
-                .formatted(
-                    CatalogColumn.formatReferences("stored", layout.stored().key()),
-                    CatalogColumn.formatReferences("t", layout.stored().key())),
-            layout.stored().quoteName(),
-            layout.listTranslations().stream()
-                .flatMap(translation -> translation.targets().stream())
-                .map(CatalogColumn::name)
-                .toList());
+            sameRow,
+            table,
+            targets,
+            sameRow,
+            table,
+            targets,
+            targets,
+            table);
   }
 
   boolean isEmpty() {
@@ -111,8 +157,10 @@ public final class ForeignKeyChecks {
   String formatChecks() {
     return streamTargetKeys(true).map(ForeignKey::check).collect(Collectors.joining())
         + """
-        , CASE WHEN EXISTS (SELECT FROM twoshape.list_partition_tree(%s) AS relation JOIN pg_constraint ON conrelid = relation
-                            WHERE contype = 'f' AND conparentid = 0 AND oid <> ALL ('{%s}')) THEN twoshape.refuse_outdated_key_checks() END
+        , CASE WHEN EXISTS (SELECT FROM twoshape.list_partition_tree(%1$s) AS relation JOIN pg_constraint ON conrelid = relation
+                            WHERE (contype = 'f' OR contype IN ('p', 'u', 'x') AND condeferrable) AND conparentid = 0 AND oid <> ALL ('{%2$s}'))
+                 OR EXISTS (SELECT FROM pg_trigger JOIN pg_constraint ON pg_constraint.oid = tgconstraint WHERE tgrelid = %1$s AND confrelid = tgrelid
+                            AND conparentid = 0 AND conname !~ '^twoshape_' AND pg_constraint.oid <> ALL ('{%2$s}')) THEN twoshape.refuse_outdated_key_checks() END
         """
             .formatted(layout.stored().formatId(), Sql.formatList(keys, ForeignKey::id));
   }
