@@ -8,7 +8,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The driver's update changes nothing else, and passes no constraint that a client's would fail. */
+/**
+ * The driver's update changes nothing else, and passes no constraint that a client's would fail.
+ */
 final class ConversionEffectsIT extends ShapeFixture {
   private static final String INSERT_TWINS =
       "INSERT INTO t (id, address) SELECT id, '2 Oak Ave, Boston, MA 02108' FROM generate_series(2, 3) AS id";
@@ -53,7 +55,9 @@ final class ConversionEffectsIT extends ShapeFixture {
   @Test
   void amendmentKeepsAReferencedValue() {
     migrateTo(
-        Phase.DUAL_SHAPE, WEIGHT_TABLE + "; INSERT INTO t VALUES (2, 6)", TABLE_ACCESS + GRAMS_PLAN);
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE + "; INSERT INTO t VALUES (2, 6)",
+        TABLE_ACCESS + GRAMS_PLAN);
     owner.execute(
         "ALTER TABLE t ADD UNIQUE (grams); CREATE TABLE loads (grams bigint REFERENCES t (grams)); INSERT INTO loads VALUES (5000)");
     shard.rollBackTo(Phase.EXPAND);

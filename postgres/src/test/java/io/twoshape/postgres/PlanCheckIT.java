@@ -223,13 +223,19 @@ final class PlanCheckIT extends ShapeFixture {
             CREATE FUNCTION unsafe_source() RETURNS text LANGUAGE plpgsql AS 'DECLARE r t; BEGIN SELECT * INTO r FROM public.t; RETURN r.note; END';
             CREATE FUNCTION unsafe_list(OUT a int, OUT b text) LANGUAGE plpgsql AS 'BEGIN SELECT * INTO a, b FROM t; END';
             CREATE FUNCTION unsafe_insert() RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES (2, 5)';
-            CREATE FUNCTION valid_variable() RETURNS text LANGUAGE plpgsql AS 'DECLARE r t%ROWTYPE; n public.t.note%TYPE; BEGIN SELECT * INTO r FROM t; RETURN r.note; END';
+            CREATE FUNCTION unsafe_row_type() RETURNS text LANGUAGE plpgsql AS 'DECLARE r t%ROWTYPE; BEGIN SELECT * INTO r FROM t; RETURN r.note; END';
+            CREATE FUNCTION valid_variable() RETURNS text LANGUAGE plpgsql AS 'DECLARE r record; n public.t.note%TYPE; BEGIN SELECT * INTO r FROM t; RETURN r.note; END';
             CREATE FUNCTION valid_insert() RETURNS void LANGUAGE sql AS 'INSERT INTO t (id) SELECT 2 WHERE EXISTS (SELECT * FROM t)';
             CREATE FUNCTION valid_pinned() RETURNS SETOF t LANGUAGE sql SET search_path = public AS 'TABLE t'
             """);
     assertThat(describePlanBlockers(GRAMS_PLAN))
         .contains(
-            "unsafe_result", "unsafe_variable", "unsafe_source", "unsafe_list", "unsafe_insert")
+            "unsafe_result",
+            "unsafe_variable",
+            "unsafe_source",
+            "unsafe_list",
+            "unsafe_insert",
+            "unsafe_row_type")
         .doesNotContain("valid_");
     assertThat(describePlanBlockers(HEADER + "  - rename_column: {from: weight, to: mass}"))
         .isEmpty();
@@ -248,7 +254,7 @@ final class PlanCheckIT extends ShapeFixture {
             CREATE FUNCTION unsafe_suffix() RETURNS void LANGUAGE plpgsql AS 'DECLARE r history; BEGIN SELECT * FROM t LIMIT 1 INTO STRICT r; END';
             CREATE FUNCTION unsafe_loop(OUT a int, OUT b bigint) LANGUAGE plpgsql AS 'BEGIN FOR a, b IN SELECT * FROM t LOOP END LOOP; END';
             CREATE FUNCTION valid_trigger() RETURNS trigger LANGUAGE plpgsql AS
-              'DECLARE r t; BEGIN SELECT * INTO STRICT r FROM t WHERE id = NEW.id; PERFORM to_jsonb(OLD), ''new''; /* the new row */ RETURN NEW; END';
+              'DECLARE r record; BEGIN SELECT * INTO STRICT r FROM t WHERE id = NEW.id; PERFORM to_jsonb(OLD), ''new''; /* the new row */ RETURN NEW; END';
             CREATE FUNCTION valid_table() RETURNS TABLE (a int, b text) LANGUAGE sql AS 'SELECT id, note FROM (SELECT * FROM t) AS s';
             CREATE FUNCTION valid_record(OUT a int, OUT b text) LANGUAGE plpgsql AS
               'DECLARE r record; BEGIN FOR r IN SELECT * FROM t LOOP INSERT INTO history (id) VALUES (r.id); END LOOP; SELECT * FROM t INTO STRICT r; END';

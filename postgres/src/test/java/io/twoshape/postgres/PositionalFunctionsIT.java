@@ -47,10 +47,15 @@ final class PositionalFunctionsIT extends ShapeFixture {
         .isNotEmpty()
         .filteredOn(
             line ->
-                line.startsWith("positional")
-                    != blockers.contains("case_" + cases.indexOf(line) + "()"))
+                line.startsWith("harmless")
+                    == blockers.contains("case_" + cases.indexOf(line) + "()"))
         .as("the bodies with a wrong verdict")
         .isEmpty();
+    String tableBlockers = describePlanBlockers(TABLE_ACCESS + GRAMS_PLAN);
+    assertThat(cases)
+        .filteredOn(line -> line.startsWith("table-only"))
+        .isNotEmpty()
+        .noneMatch(line -> tableBlockers.contains("case_" + cases.indexOf(line) + "()"));
   }
 
   @Test
@@ -138,9 +143,9 @@ final class PositionalFunctionsIT extends ShapeFixture {
             CREATE PROCEDURE harmless_other_query() LANGUAGE sql AS $$
               WITH deleted AS (DELETE FROM t RETURNING id), moved AS (DELETE FROM drafts RETURNING *) INSERT INTO history SELECT * FROM deleted $$;
             CREATE PROCEDURE harmless_variable() LANGUAGE plpgsql AS $$
-              DECLARE r t%ROWTYPE; d drafts; BEGIN SELECT * INTO r FROM t; d.id := r.id; INSERT INTO history VALUES (d.*); END $$;
+              DECLARE r record; d drafts; BEGIN SELECT * INTO r FROM t; d.id := r.id; INSERT INTO history VALUES (d.*); END $$;
             CREATE PROCEDURE harmless_cursor() LANGUAGE plpgsql AS $$
-              DECLARE r record; v t%ROWTYPE; h history; c CURSOR FOR SELECT * FROM t; d CURSOR FOR SELECT * FROM drafts;
+              DECLARE r record; v record; h history; c CURSOR FOR SELECT * FROM t; d CURSOR FOR SELECT * FROM drafts;
               BEGIN OPEN c; OPEN d; FETCH c INTO r; FETCH c INTO v; FETCH d INTO h; END $$;
             CREATE FUNCTION harmless_quoted() RETURNS SETOF drafts LANGUAGE sql AS $$ SELECT DISTINCT "drafts".* FROM "t" JOIN "drafts" USING (id) $$
             """);

@@ -58,7 +58,8 @@ public record Finding(Check check, String object, String message, String remedy)
   }
 
   private static Row readRow(ResultSet row) throws SQLException {
-    // The functions that describe an object ignore the snapshot, and return null once it is dropped.
+    // The functions that describe an object ignore the snapshot, and return null once it is
+    // dropped.
     if (Arrays.asList((Object[]) row.getArray(2).getArray()).contains(null)) {
       throw DatabaseException.createConflict(
           "an object was dropped during the check " + row.getString(1) + "; try again");

@@ -24,7 +24,9 @@ final class FunctionFlow {
   private enum VariableType {
     /** Takes its column names from its value. */
     RECORD,
-    /** Resolved by the search_path, as the table's name in a query is. */
+    /**
+     * Resolved by the search_path of the session's first call, and a query's table by each call's.
+     */
     TABLE_ROW,
     OTHER_ROW,
     SCALAR
@@ -40,6 +42,7 @@ final class FunctionFlow {
   private final Map<String, RowContent> createdRelations = new HashMap<>();
   private final SortedSet<Integer> matchLines = new TreeSet<>();
   private final SortedSet<Integer> unknownUseLines = new TreeSet<>();
+  private final SortedSet<Integer> tableRowLines = new TreeSet<>();
 
   /** The unqualified names that are looked up in the table. */
   private final Map<String, Boolean> hasOtherColumnByName = new HashMap<>();
@@ -76,6 +79,11 @@ final class FunctionFlow {
    */
   SortedSet<Integer> listUnsafeLines() {
     return new TreeSet<>(Sets.union(matchLines, unknownUseLines));
+  }
+
+  /** Returns the lines that assign the table's whole row to a variable of the table's row type. */
+  SortedSet<Integer> listTableRowLines() {
+    return tableRowLines;
   }
 
   /**
@@ -279,6 +287,9 @@ final class FunctionFlow {
             : Set.of();
     if (types.contains(VariableType.RECORD)) {
       variables.merge(target.text(), content, RowContent::mergeWith);
+    }
+    if (types.contains(VariableType.TABLE_ROW)) {
+      tableRowLines.add(line);
     }
     if ((types.contains(VariableType.TABLE_ROW) && !content.isExact())
         || (types.contains(VariableType.OTHER_ROW) && content.hasRow())

@@ -48,8 +48,13 @@ record StoredFunction(
     Predicate<Token> tableMatcher = createTableMatcher(tokens);
     FunctionFlow flow =
         FunctionFlow.traceFunction(body, columnsByRelation, tableMatcher, returnsQueryResult);
+    SortedSet<Integer> lines = flow.listUnsafeLines();
+    // One session can call the function under both search paths, and keeps the variable's type.
+    if (change.hasView()) {
+      lines.addAll(flow.listTableRowLines());
+    }
     return (change.movesColumns()
-            ? findPositionalUse(body, columnsByRelation, tableMatcher, flow.listUnsafeLines())
+            ? findPositionalUse(body, columnsByRelation, tableMatcher, lines)
             : Optional.<Finding>empty())
         .or(
             () ->

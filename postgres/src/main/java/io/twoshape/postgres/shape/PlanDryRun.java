@@ -187,6 +187,7 @@ public record PlanDryRun(SqlSession session, ShapeLayout layout, List<ShapeLayou
             new ShapeChange(
                 layout.stored().name(),
                 schema,
+                !schema.equals(layout.stored().schema()),
                 changesColumns(),
                 Sets.symmetricDifference(
                         Set.copyOf(layout.listColumnNames(Direction.UP)),
