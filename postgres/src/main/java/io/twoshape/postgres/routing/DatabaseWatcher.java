@@ -53,6 +53,10 @@ final class DatabaseWatcher {
   private static final String CONTROL_QUERY =
       "SELECT router_channel, identity, format_version, epoch, is_serving, promotion_epoch, peer_promotion_epoch FROM twoshape.control";
 
+  /** 'cluster readdress' extends a cluster's id. */
+  private static final String IS_FOREIGN =
+      "SELECT EXISTS (SELECT FROM twoshape.control, CAST(? AS text) AS expected WHERE NOT (identity ^@ expected OR expected ^@ identity))";
+
   private static final int CONSTANT_COLUMN_COUNT = 3;
   private static final String POLL_DEFAULTS = "EXECUTE read_defaults";
 
@@ -99,12 +103,15 @@ final class DatabaseWatcher {
   }
 
   private void awaitSchema(SqlSession session) throws InterruptedException {
+    if (site == Site.B
+        && DriverSchema.isCreated(session)
+        && session.queryBoolean(IS_FOREIGN, shard.formatIdentity(site))) {
+      route.followUnusedDatabase(site);
+    }
     while (DriverSchema.readControlRow(session, shard.formatIdentity(site))
         .map(control -> fence.exchangePromotions(site, session, control))
         .isEmpty()) {
-      if (site == Site.A) {
-        route.routeInitially();
-      }
+      route.followUnusedDatabase(site);
       prepareCutover(
           session
               .queryRows(

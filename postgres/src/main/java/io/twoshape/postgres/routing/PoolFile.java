@@ -52,6 +52,13 @@ final class PoolFile {
     return initialEntries.containsKey(pool);
   }
 
+  /** As {@link #hadLine}, but it compares only the address and the database. */
+  boolean hadDestination(String pool, PoolLine line) {
+    Entry entry = initialEntries.get(pool);
+    String destination = new PoolLine(line.address(), line.database(), Map.of()).formatValue();
+    return entry != null && (entry.value() + " ").startsWith(destination + " ");
+  }
+
   /** Returns whether {@code pool} had {@code line} when this router started. */
   boolean hadLine(String pool, PoolLine line) {
     Entry entry = initialEntries.get(pool);

@@ -26,10 +26,16 @@ final class PoolRoute {
 
   private @Nullable Site site;
   private boolean sealed;
+  private boolean mayHaveMoved;
 
-  /** Both functions take the primary site. */
+  /**
+   * Both functions take the primary site.
+   *
+   * @param mayHaveMoved whether an earlier router has left the pool at site B
+   */
   PoolRoute(
-      String pool, Pooler pooler, Function<Site, PoolLine> getLine, Function<Site, Duty> getDuty) {
+      String pool, Pooler pooler, Function<Site, PoolLine> getLine, Function<Site, Duty> getDuty, boolean mayHaveMoved) {
+    this.mayHaveMoved = mayHaveMoved;
     this.pool = pool;
     this.pooler = pooler;
     this.getLine = getLine;
@@ -37,11 +43,13 @@ final class PoolRoute {
   }
 
   /**
-   * Handles a database without the driver's schema: site A before its first migration, or an empty
-   * one.
+   * Handles a database without the driver's schema. At site A, it is the primary before the first
+   * migration, or was created anew after a move to site B.
    */
-  synchronized void routeInitially() {
-    if (!pooler.hadPool(pool)) {
+  synchronized void followUnusedDatabase(Site reporter) {
+    if (reporter == Site.B) {
+      mayHaveMoved = false;
+    } else if (!mayHaveMoved) {
       followDatabase(Site.A, 0, true);
     }
   }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a PgBouncer pointed at each shard's primary, and holds its clients during a cutover. It
@@ -23,6 +25,8 @@ public final class PoolRouter implements AutoCloseable {
   private interface TierFactory {
     Tier createTier(PoolRouter router, Pooler pooler) throws IOException, InterruptedException;
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(PoolRouter.class);
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Runnable> closeActions = new ArrayList<>();
@@ -92,6 +96,7 @@ public final class PoolRouter implements AutoCloseable {
       Pooler pooler = router.openPooler(access);
       Tier tier = factory.createTier(router, pooler);
       router.closeActions.add(tier::close);
+      disableForeignPools(shards, pooler, tier);
       pooler.warmUp();
       Map<Integer, PoolRoute> routes = new HashMap<>();
       shards.forEach(shard -> routes.put(shard.index(), createRoute(shard, pooler, tier)));
@@ -115,9 +120,36 @@ public final class PoolRouter implements AutoCloseable {
     }
   }
 
+  /** The file may be left from another cluster, or from a topology with a wrong URL. */
+  private static void disableForeignPools(List<Shard> shards, Pooler pooler, Tier tier)
+      throws InterruptedException {
+    List<String> pools =
+        shards.stream()
+            .filter(shard -> shard.listSites().stream().noneMatch(site -> ledToSite(shard, site, pooler, tier)))
+            .map(tier::getPoolName)
+            .filter(pooler::hadPool)
+            .toList();
+    if (!pools.isEmpty()) {
+      LOG.warn("pools {} lead to none of their shards' databases; replacing their lines", pools);
+      pooler.disablePools(pools);
+    }
+  }
+
+  /** Returns whether the file routed {@code shard} to {@code site}, with or without a link. */
+  private static boolean ledToSite(Shard shard, Site site, Pooler pooler, Tier tier) {
+    String pool = tier.getPoolName(shard);
+    return pooler.hadDestination(pool, tier.createLine(shard, site))
+        || (tier.usesLink(site)
+            && pooler.hadDestination(pool, PoolLine.createForDatabase(shard.getUrl(site))));
+  }
+
   private static PoolRoute createRoute(Shard shard, Pooler pooler, Tier tier) {
     return new PoolRoute(
-        tier.getPoolName(shard), pooler, site -> tier.createLine(shard, site), tier::getDuty);
+        tier.getPoolName(shard),
+        pooler,
+        site -> tier.createLine(shard, site),
+        tier::getDuty,
+        shard.listSites().contains(Site.B) && ledToSite(shard, Site.B, pooler, tier));
   }
 
   private Pooler openPooler(PoolerAccess access) throws IOException {

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.routing;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
 final class Pooler implements AutoCloseable {
   /** No client uses it. See {@link #warmUp}. */
   static final String WARM_UP_POOL = "twoshape_warm_up";
+
+  private static final String MISSING_DATABASE = "twoshape_unrouted";
 
   private static final Logger LOG = LoggerFactory.getLogger(Pooler.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -70,6 +73,16 @@ final class Pooler implements AutoCloseable {
 
   boolean hadPool(String pool) {
     return file.hadPool(pool);
+  }
+
+  boolean hadDestination(String pool, PoolLine line) {
+    return file.hadDestination(pool, line);
+  }
+
+  /** Makes {@code pools} lead to no database until they are routed. */
+  void disablePools(List<String> pools) throws InterruptedException {
+    PoolLine line = new PoolLine(consoleUrl.getSingleAddress(), MISSING_DATABASE, Map.of());
+    addFixedPools(Maps.toMap(pools, _ -> line));
   }
 
   /** Pauses and resumes an unused pool, so that the first cutover loads no class. */

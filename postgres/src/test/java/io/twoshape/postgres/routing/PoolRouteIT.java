@@ -27,7 +27,8 @@ final class PoolRouteIT {
           "shard0",
           processes,
           site -> PoolLine.createForDatabase(server.createUrl(site.toString(), "app")),
-          _ -> Duty.FRONT);
+          _ -> Duty.FRONT,
+          /* mayHaveMoved= */ false);
 
   PoolRouteIT() throws Exception {
     route.followDatabase(Site.A, 1, true);
