@@ -9,6 +9,7 @@ import io.twoshape.postgres.sql.SqlSession;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,49 @@ final class ConnectionFormsIT {
               .formatted(TestServer.findFreePort(), replicaPort, server.port),
           "SELECT inet_server_port()",
           Integer.toString(server.port));
+      try (SqlSession admin = server.connect("postgres", "admin")) {
+        admin.execute("ALTER ROLE app SET default_transaction_read_only = on");
+      }
+      assertBothClientsRead(
+          "postgresql://app@127.0.0.1:%s,127.0.0.1:%s/postgres".formatted(replicaPort, server.port),
+          "SELECT inet_server_port()",
+          Integer.toString(server.port));
     }
+  }
+
+  @Test
+  void pooledUrlIsRefusedBeforeAnySetting() throws Exception {
+    try (TestPooler pooler =
+            new TestPooler(
+                server,
+                "default_pool_size = 1\n[databases]\npostgres = host=127.0.0.1 port="
+                    + server.port);
+        SqlSession app =
+            SqlSession.createWithoutSettings(pooler.createUrl("postgres", "app"), TIMEOUT);
+        SqlSession driver = new SqlSession(app.getUrl(), "test", TIMEOUT)) {
+      String query = "SELECT pg_backend_pid() || ' ' || current_setting('statement_timeout')";
+      List<String> expected = app.queryTexts(query);
+      assertThatThrownBy(driver::connect).hasMessageContaining("connection pooler");
+      assertThat(app.queryTexts(query)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void requiredTlsVerifiesANamedRootCertificate() throws Exception {
+    server.requireTls("all all 127.0.0.1/32 password");
+    Path ownCertificate =
+        Files.copy(server.directory.resolve("app.crt"), server.directory.resolve("old.crt"));
+    String url = "postgresql://app@127.0.0.1:%s/postgres?sslmode=require".formatted(server.port);
+    assertBothClientsRead(url + "&sslrootcert=" + ownCertificate, "SELECT 1", "1");
+
+    server.requireTls("all all 127.0.0.1/32 password");
+    assertBothClientsRead(url, "SELECT 1", "1");
+    DatabaseUrl verified = DatabaseUrl.parse(url + "&sslrootcert=" + ownCertificate);
+    try (SqlSession session = new SqlSession(verified, "test", TIMEOUT)) {
+      assertThatThrownBy(session::connect).hasMessageContaining("PKIX");
+    }
+    assertThatThrownBy(() -> PostgresPrograms.runClient(verified, "", TIMEOUT, "psql", "-Xl"))
+        .hasMessageContaining("certificate verify failed");
   }
 
   @Test

@@ -69,7 +69,8 @@ final class ForeignPoolIT {
 
   private String queryDatabase() {
     try (SqlSession app =
-        SqlSession.createWithoutSettings(pooler.createUrl("shard0", "app"), Duration.ofSeconds(2))) {
+        SqlSession.createWithoutSettings(
+            pooler.createUrl("shard0", "app"), Duration.ofSeconds(2))) {
       return app.queryTexts("SELECT current_database()").getFirst();
     }
   }

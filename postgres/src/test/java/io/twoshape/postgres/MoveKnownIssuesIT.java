@@ -39,6 +39,30 @@ final class MoveKnownIssuesIT {
   }
 
   @Test
+  @Order(0)
+  @ExpectedFailure("the subscriptions that store the driver's password")
+  void noSubscriptionStoresTheDriversPassword() {
+    String query = "SELECT subname FROM pg_subscription WHERE subconninfo ~ 'password=.secret'";
+    assertThat(shard.queryAsAdmin(Site.B, query))
+        .as("the subscriptions that store the driver's password")
+        .isEmpty();
+  }
+
+  @Test
+  @Order(0)
+  @ExpectedFailure("the standby accepts a session")
+  void newGrantNeverOpensTheStandby() {
+    move.endTerm();
+    try {
+      move.runSql(Site.A, "admin", "GRANT CONNECT ON DATABASE $DATABASE TO app");
+      assertThat(move.isOpen(Site.A)).as("the standby accepts a session").isFalse();
+    } finally {
+      shard.startNextTerm();
+      shard.waitUntil(() -> !move.isOpen(Site.A));
+    }
+  }
+
+  @Test
   @Order(1)
   @ExpectedFailure("permission denied for database")
   void libpqWithBothHostsFindsThePrimary() throws InterruptedException {

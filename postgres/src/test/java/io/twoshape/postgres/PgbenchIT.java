@@ -41,7 +41,8 @@ final class PgbenchIT {
       try (TestPooler pooler = new TestPooler(server);
           PoolRouter _ = pooler.startRouter(shard.shard);
           SqlSession app =
-              new SqlSession(pooler.createUrl("shard0", "owner"), "test", Duration.ofMinutes(1))) {
+              SqlSession.createWithoutSettings(
+                  pooler.createUrl("shard0", "owner"), Duration.ofMinutes(1))) {
         await()
             .atMost(Duration.ofMinutes(1))
             .ignoreExceptions()

@@ -88,7 +88,8 @@ final class RouterAcknowledgementIT {
     try (TestPooler small = new TestPooler(shard.getServer(Site.A), "default_pool_size = 1");
         PoolRouter _ = small.startRouter(shard.shard);
         SqlSession holder =
-            new SqlSession(small.createUrl("shard0", "app"), "test", Duration.ofMinutes(1))) {
+            SqlSession.createWithoutSettings(
+                small.createUrl("shard0", "app"), Duration.ofMinutes(1))) {
       move.prepareCutover();
       try (RecordedWriters writers = new RecordedWriters(small.createUrl("shard0", "app"))) {
         holder.execute("BEGIN");

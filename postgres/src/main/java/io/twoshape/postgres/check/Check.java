@@ -217,6 +217,10 @@ public enum Check {
       "run GRANT %1$s TO %2$s at both sites"),
   SUBSCRIPTION_PASSWORD(
       ERROR, "a subscription needs a password for this database", "add it to ~/.pgpass"),
+  STATEMENT_TRACKING_PRIVILEGE(
+      ERROR,
+      "pg_stat_statements would record the subscription's password, because role %1$s cannot suspend it",
+      "run GRANT SET ON PARAMETER pg_stat_statements.track TO %1$s"),
   SUBSCRIPTION_CONNECTION(
       ERROR,
       "its server cannot subscribe to %1$s: %2$s",
@@ -302,6 +306,10 @@ public enum Check {
       ERROR,
       "extension %1$s creates and tracks tables of its own, which the stream does not carry",
       "move this database with the extension's own tools"),
+  SERVER_COUNTER(
+      WARNING,
+      "%2$s %1$s uses a transaction id or a WAL position, and those jump or go back at a cutover and at its rollback",
+      "order rows by a sequence instead, or waive this if nothing compares such a value with a later one"),
   LARGE_OBJECTS(ERROR, "large objects cannot be replicated", "move them to bytea columns"),
   GENERATED_REPLICA_IDENTITY(
       ERROR,

@@ -1,20 +1,17 @@
 package io.twoshape.postgres.check;
 
+import io.twoshape.postgres.sql.SecretStatement;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.Optional;
 
 /** Runs a statement and undoes it, which shows whether the server allows it. */
 public final class Trial {
-  /**
-   * The server logs the text of a failed statement, which may hold a password. So the statement is
-   * a parameter, and its error is caught.
-   */
+  /** The error is caught, so that the server does not log it. The argument runs the statement. */
   private static final String SCRIPT =
       """
-      SELECT set_config('twoshape.trial', ?, true);
       DO $$
       BEGIN
-        EXECUTE current_setting('twoshape.trial');
+        %s
         RAISE SQLSTATE 'TS003';
       EXCEPTION WHEN OTHERS OR query_canceled THEN
         PERFORM set_config('twoshape.trial', SQLSTATE || SQLERRM, true);
@@ -29,8 +26,22 @@ public final class Trial {
   private Trial() {}
 
   public static Optional<Failure> findFailure(SqlSession session, String statement) {
+    return runTrial(
+        session,
+        "SELECT set_config('twoshape.trial', ?, true); "
+            + SCRIPT.formatted("EXECUTE current_setting('twoshape.trial');"),
+        statement);
+  }
+
+  /** As {@link #findFailure}, for a {@link SecretStatement}. */
+  public static Optional<Failure> findSecretFailure(SqlSession session, String statement) {
+    var _ = SecretStatement.stageStatement(session, statement);
+    return runTrial(session, SCRIPT.formatted(SecretStatement.BLOCK));
+  }
+
+  private static Optional<Failure> runTrial(SqlSession session, String sql, Object... parameters) {
     return session
-        .queryRows(SCRIPT, row -> new Failure(row.getString(1), row.getString(2)), statement)
+        .queryRows(sql, row -> new Failure(row.getString(1), row.getString(2)), parameters)
         .stream()
         .findFirst();
   }

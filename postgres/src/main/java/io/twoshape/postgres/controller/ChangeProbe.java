@@ -3,6 +3,7 @@ package io.twoshape.postgres.controller;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.postgres.term.Orders;
@@ -32,8 +33,9 @@ final class ChangeProbe extends Reconciler {
    */
   record Result(long databaseVersion, long streamVersion, List<Long> epochs) {}
 
-  /** A subscription stores the password. */
-  private record State(long databaseHash, long streamHash, Optional<String> password) {}
+  /** A subscription stores the server's address and its password. */
+  private record State(
+      long databaseHash, long streamHash, DatabaseUrl server, Optional<String> password) {}
 
   private final Site site;
   private final Supplier<List<Long>> getEpochs;
@@ -95,10 +97,11 @@ final class ChangeProbe extends Reconciler {
             "SELECT to_regproc('twoshape.probe_database') IS NOT NULL")) {
       return null;
     }
+    DatabaseUrl server = session.findServerUrl();
     return session
         .queryRows(
             "SELECT twoshape.probe_database(), twoshape.probe_stream()",
-            row -> new State(row.getLong(1), row.getLong(2), session.getUrl().findPassword()))
+            row -> new State(row.getLong(1), row.getLong(2), server, server.findPassword()))
         .getFirst();
   }
 }

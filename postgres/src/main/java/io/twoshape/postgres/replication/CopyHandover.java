@@ -9,19 +9,16 @@ import java.util.Set;
  * tables as they are, and then copies those that were delegated to it.
  */
 record CopyHandover(StreamEndpoint primary, StreamEndpoint standby) {
-  /** {@code subscription} is the statement that creates one which copies no rows. */
-  void subscribe(String subscription) {
+  void subscribe(Subscription subscription) {
     primary.unpublishTables(
         Sets.intersection(Set.copyOf(listDelegatedTables()), primary.listPublishedTables()));
     standby
         .session()
         .execute(
             standby.fence()
-                + """
-                SELECT twoshape.insert_copied_epochs(), twoshape.run_script(?);
-                UPDATE twoshape.site_copy SET stage = 'subscribed', subscription_lsn = ?::pg_lsn
-                """,
-            subscription,
+                + "SELECT twoshape.insert_copied_epochs(); "
+                + subscription.stageCreation()
+                + "UPDATE twoshape.site_copy SET stage = 'subscribed', subscription_lsn = ?::pg_lsn",
             primary.session().queryTexts("SELECT pg_current_wal_flush_lsn()").getFirst());
   }
 

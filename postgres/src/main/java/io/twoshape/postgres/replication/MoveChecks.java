@@ -62,7 +62,7 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
     }
     for (Site site : Site.values()) {
       DatabaseUrl url = shard.getUrl(site);
-      if (url.findPassword().isEmpty()
+      if (sessions.apply(site).findServerUrl().findPassword().isEmpty()
           && !sessions.apply(site.getOther()).queryBoolean("SHOW is_superuser")) {
         blockers.add(Check.SUBSCRIPTION_PASSWORD.createFinding(url).addLocation(shard, site));
       }

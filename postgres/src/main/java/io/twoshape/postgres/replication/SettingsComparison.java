@@ -46,7 +46,12 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
   /** pgJDBC replaces the defaults of TimeZone and DateStyle as it connects, and psql does not. */
   private List<String> readDefaults(Site site) throws InterruptedException {
     return PostgresPrograms.runClient(
-            sessions.apply(site).getUrl(), "", Duration.ofSeconds(10), "psql", "-XAtc", DEFAULTS)
+            sessions.apply(site).getUrl().removeOptions(),
+            "",
+            Duration.ofSeconds(10),
+            "psql",
+            "-XAtc",
+            DEFAULTS)
         .lines()
         .toList();
   }

@@ -290,7 +290,7 @@ public final class StreamSetup extends Reconciler {
     }
     CopyHandover handover = new CopyHandover(getPrimary(epoch), getStandby(epoch));
     if (copy != null && copy.stage() == CopyState.Stage.LOADED) {
-      handover.subscribe(getSubscription(epoch.primarySite()).formatCreation());
+      handover.subscribe(getSubscription(epoch.primarySite()));
       getConnection(epoch.primarySite().getOther(), copyId, true).recordCreation(getStandby(epoch));
     }
     boolean hasTimeout = !replayTimer.isOverdue(createObserver(epoch));
@@ -394,8 +394,8 @@ public final class StreamSetup extends Reconciler {
       standby.createPublicationAndSlot(tables);
       getSession(epoch.primarySite())
           .execute(
-              term.formatFence(epoch) + "SELECT twoshape.run_script(?)",
-              getSubscription(epoch.primarySite().getOther()).formatCreation());
+              term.formatFence(epoch)
+                  + getSubscription(epoch.primarySite().getOther()).stageCreation());
       return;
     }
     standby.publishTables(unpublished);

@@ -6,23 +6,29 @@ import io.twoshape.postgres.check.Check;
 import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.check.Trial;
 import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.SecretStatement;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
 /** The definition of the subscription through which the other site reads site {@code publisher}. */
 record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sessions) {
-  /** A failed connection, one that the publisher accepts without its password, and a timeout. */
-  private static final Set<String> CONNECTION_STATES = Set.of("08006", "2F003", "57014");
+  /**
+   * A failed connection, one that the publisher accepts without its password, a timeout, and a
+   * missing privilege.
+   */
+  private static final Set<String> CONNECTION_STATES = Set.of("08006", "2F003", "57014", "42501");
 
   /** Without {@code hasTimeout}, the publisher keeps a subscriber that does not answer. */
   String formatConnection(boolean hasTimeout) {
-    DatabaseUrl url = shard.getUrl(publisher);
-    return url.formatSubscriberConnectionString()
-        + url.findPassword()
+    DatabaseUrl server = sessions.apply(publisher).findServerUrl();
+    return shard.getUrl(publisher).formatSubscriberConnectionString(server.getSingleAddress())
+        + server
+            .findPassword()
             .map(password -> " " + DatabaseUrl.formatSetting("password", password))
             .orElse("")
         + " options='-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0"
@@ -33,8 +39,13 @@ record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sess
         + " -c idle_session_timeout=0 -c row_security=off'";
   }
 
+  /** Returns the SQL that creates it, which only the subscriber's session can run. */
+  String stageCreation() {
+    return SecretStatement.stageStatement(sessions.apply(publisher.getOther()), formatCreation());
+  }
+
   /** With origin = none, a change that arrived from the other site is not sent back. */
-  String formatCreation() {
+  private String formatCreation() {
     // The subscriber passes this option to the publisher, for the slot of each table that it
     // copies.
     boolean hasFailoverSlots =
@@ -54,13 +65,21 @@ record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sess
     String creation =
         "CREATE SUBSCRIPTION twoshape_trial CONNECTION %s PUBLICATION twoshape_trial WITH (create_slot = false, slot_name = NONE, enabled = false, copy_data = false)"
             .formatted(Sql.quoteText(formatConnection(true)));
-    return Trial.findFailure(subscriber, creation)
-        .filter(failure -> CONNECTION_STATES.contains(failure.sqlState()))
-        .map(
-            failure ->
-                Check.SUBSCRIPTION_CONNECTION.createFinding(
-                    shard.getUrl(publisher), failure.message()))
+    return Trial.findSecretFailure(subscriber, creation)
+        .flatMap(failure -> describeFailure(subscriber, failure))
         .stream()
         .toList();
+  }
+
+  private Optional<Finding> describeFailure(SqlSession subscriber, Trial.Failure failure) {
+    if (failure.sqlState().equals(SecretStatement.WOULD_BE_RECORDED)) {
+      return Optional.of(
+          Check.STATEMENT_TRACKING_PRIVILEGE.createFinding(
+              Sql.quoteName(subscriber.getUrl().user())));
+    }
+    return CONNECTION_STATES.contains(failure.sqlState())
+        ? Optional.of(
+            Check.SUBSCRIPTION_CONNECTION.createFinding(shard.getUrl(publisher), failure.message()))
+        : Optional.empty();
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.replication;
 
+import io.twoshape.postgres.sql.SecretStatement;
 import io.twoshape.postgres.sql.Sql;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -58,14 +59,11 @@ final class SubscriptionConnection {
     // stream.
     publisher.session().close();
     publisher.session().execute("SELECT");
-    subscriber
-        .session()
-        .execute(
-            WRITE_DIGEST
-                + subscriber.fence()
-                + "SELECT twoshape.run_script(?), pg_stat_force_next_flush()",
-            digest,
+    String alteration =
+        SecretStatement.stageStatement(
+            subscriber.session(),
             "ALTER SUBSCRIPTION twoshape CONNECTION " + Sql.quoteText(connection));
+    subscriber.session().execute(WRITE_DIGEST + subscriber.fence() + alteration, digest);
     isWritten = true;
   }
 

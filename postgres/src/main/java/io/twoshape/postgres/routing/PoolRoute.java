@@ -34,7 +34,11 @@ final class PoolRoute {
    * @param mayHaveMoved whether an earlier router has left the pool at site B
    */
   PoolRoute(
-      String pool, Pooler pooler, Function<Site, PoolLine> getLine, Function<Site, Duty> getDuty, boolean mayHaveMoved) {
+      String pool,
+      Pooler pooler,
+      Function<Site, PoolLine> getLine,
+      Function<Site, Duty> getDuty,
+      boolean mayHaveMoved) {
     this.mayHaveMoved = mayHaveMoved;
     this.pool = pool;
     this.pooler = pooler;

@@ -125,7 +125,10 @@ public final class PoolRouter implements AutoCloseable {
       throws InterruptedException {
     List<String> pools =
         shards.stream()
-            .filter(shard -> shard.listSites().stream().noneMatch(site -> ledToSite(shard, site, pooler, tier)))
+            .filter(
+                shard ->
+                    shard.listSites().stream()
+                        .noneMatch(site -> ledToSite(shard, site, pooler, tier)))
             .map(tier::getPoolName)
             .filter(pooler::hadPool)
             .toList();

@@ -2,6 +2,7 @@ package io.twoshape.postgres.sql;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
@@ -14,10 +15,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.postgresql.jdbcurlresolver.PgPassParser;
 import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /**
@@ -95,8 +95,8 @@ public record DatabaseUrl(
   }
 
   /**
-   * Parses a libpq connection string, with libpq's defaults for the host, port, user and database.
-   * Throws a {@link ConfigurationException} that does not quote {@code text}.
+   * Parses a libpq connection string, with libpq's defaults and environment variables. Throws a
+   * {@link ConfigurationException} that does not quote {@code text}.
    */
   public static DatabaseUrl parse(String text) {
     return parse(text, System.getenv());
@@ -108,16 +108,12 @@ public record DatabaseUrl(
       throw new ConfigurationException(
           "a database URL must not contain a password; use ~/.pgpass, PGPASSFILE or PGPASSWORD");
     }
-    BinaryOperator<String> removeSetting =
-        (name, variable) ->
-            Objects.requireNonNullElse(
-                settings.remove(name), environment.getOrDefault(variable, ""));
+    new ClientEnvironment(environment).addDefaults(settings);
+    UnaryOperator<String> removeSetting = name -> Strings.nullToEmpty(settings.remove(name));
     List<Address> addresses =
-        parseAddresses(
-            removeSetting.apply("host", "PGHOST"), removeSetting.apply("port", "PGPORT"));
-    String user =
-        applyDefault(removeSetting.apply("user", "PGUSER"), System.getProperty("user.name"));
-    String database = applyDefault(removeSetting.apply("dbname", "PGDATABASE"), user);
+        parseAddresses(removeSetting.apply("host"), removeSetting.apply("port"));
+    String user = applyDefault(removeSetting.apply("user"), System.getProperty("user.name"));
+    String database = applyDefault(removeSetting.apply("dbname"), user);
     settings.keySet().removeAll(IGNORED_NAMES);
     Set<String> supportedNames = Sets.union(JDBC_NAMES.keySet(), SUBSCRIPTION_NAMES);
     if (!supportedNames.containsAll(settings.keySet())) {
@@ -128,20 +124,19 @@ public record DatabaseUrl(
     return new DatabaseUrl(addresses, database, user, settings);
   }
 
-  /** Returns the password from PGPASSWORD or the password file. */
+  /** Returns the password of the {@link #getSingleAddress only address}. */
   public Optional<String> findPassword() {
-    return Stream.concat(
-            Stream.of(System.getenv("PGPASSWORD")),
-            addresses.stream()
-                .map(
-                    address ->
-                        PgPassParser.getPassword(
-                            address.getJdbcHost(),
-                            Integer.toString(address.port()),
-                            database,
-                            user)))
-        .filter(Objects::nonNull)
-        .findFirst();
+    return ClientEnvironment.CURRENT.findPassword(getSingleAddress(), database, user);
+  }
+
+  DatabaseUrl selectAddress(Address address) {
+    return new DatabaseUrl(List.of(address), database, user, parameters);
+  }
+
+  /** Returns the URL of a session that starts with the server's own defaults. */
+  public DatabaseUrl removeOptions() {
+    return new DatabaseUrl(
+        addresses, database, user, Maps.filterKeys(parameters, name -> !name.equals("options")));
   }
 
   /** Returns a libpq connection string without the password. */
@@ -149,9 +144,16 @@ public record DatabaseUrl(
     return formatSettings(getClientSettings());
   }
 
-  /** As {@link #formatConnectionString}, for the server of the other site. */
-  public String formatSubscriberConnectionString() {
+  /**
+   * As {@link #formatConnectionString}, for the server of the other site. Of several hosts it names
+   * only {@code primary}, because a subscription has one password, and no connection timeout.
+   */
+  public String formatSubscriberConnectionString(Address primary) {
     Map<String, String> values = getClientSettings();
+    if (!parameters.containsKey("subscription_host")
+        && !parameters.containsKey("subscription_port")) {
+      values.putAll(selectAddress(primary).getClientSettings());
+    }
     Maps.filterKeys(parameters, SUBSCRIPTION_NAMES::contains)
         .forEach((name, value) -> values.put(name.substring(SUBSCRIPTION_PREFIX.length()), value));
     return formatSettings(values);
@@ -205,24 +207,25 @@ public record DatabaseUrl(
     return getSingleAddress().port();
   }
 
-  /** Returns the parameters under pgJDBC's names. */
+  /**
+   * Returns the parameters for the {@link #getSingleAddress only address}, under pgJDBC's names.
+   */
   public Map<String, String> getJdbcProperties() {
     Map<String, String> properties = new TreeMap<>();
     Maps.filterKeys(parameters, JDBC_NAMES::containsKey)
         .forEach(
             (name, value) -> properties.put(Objects.requireNonNull(JDBC_NAMES.get(name)), value));
-    if (properties.remove("sslrootcert", "system")) {
-      properties.put("sslfactory", DefaultJavaSSLFactory.class.getName());
-      properties.put("sslmode", "verify-full");
-    }
-    Address first = addresses.getFirst();
-    if (addresses.size() > 1) {
-      properties.put("targetServerType", "primary");
-    } else if (first.isUnixSocket()) {
+    Address address = getSingleAddress();
+    if (address.isUnixSocket()) {
       properties.put("socketFactory", UnixSocketFactory.class.getName());
-      properties.put("socketFactoryArg", first.host() + "/.s.PGSQL." + first.port());
+      properties.put("socketFactoryArg", address.host() + "/.s.PGSQL." + address.port());
       // As in libpq, a local socket is never encrypted.
       properties.put("sslmode", "disable");
+    } else if (properties.remove("sslrootcert", "system")) {
+      properties.put("sslfactory", DefaultJavaSSLFactory.class.getName());
+      properties.put("sslmode", "verify-full");
+    } else {
+      ClientEnvironment.CURRENT.applyRootCertificate(properties);
     }
     return properties;
   }

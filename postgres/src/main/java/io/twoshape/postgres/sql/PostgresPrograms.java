@@ -51,18 +51,30 @@ public final class PostgresPrograms {
   public static String runClient(
       DatabaseUrl url, String serverOptions, Duration timeout, String name, String... options)
       throws InterruptedException {
+    DatabaseUrl primary = findPrimary(url, timeout);
     ProcessBuilder builder =
         new ProcessBuilder(
             findProgram(name).toString(),
             "--no-password",
             "--dbname="
-                + url.formatConnectionString()
+                + primary.formatConnectionString()
                 + " "
                 + DatabaseUrl.formatSetting(
                     "options", url.parameters().getOrDefault("options", "") + " " + serverOptions));
     builder.command().addAll(List.of(options));
-    url.findPassword().ifPresent(password -> builder.environment().put("PGPASSWORD", password));
+    ClientEnvironment.removeClientVariables(builder.environment());
+    primary.findPassword().ifPresent(password -> builder.environment().put("PGPASSWORD", password));
     return runProgram(builder, timeout);
+  }
+
+  /** A program gets one password, which must reach only its own host. */
+  private static DatabaseUrl findPrimary(DatabaseUrl url, Duration timeout) {
+    if (url.addresses().size() == 1) {
+      return url;
+    }
+    try (SqlSession session = SqlSession.createWithoutSettings(url, timeout)) {
+      return session.findServerUrl();
+    }
   }
 
   /** Returns the standard output, or throws {@link DatabaseException} with the standard error. */

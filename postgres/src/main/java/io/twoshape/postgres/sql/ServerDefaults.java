@@ -16,7 +16,7 @@ public final class ServerDefaults {
 
   /** Returns a JSON object of the settings that change how values are read and printed. */
   public static String readDefaults(DatabaseUrl url) throws InterruptedException {
-    return PostgresPrograms.runClient(url, "", TIMEOUT, "psql", "-XAtc", QUERY);
+    return PostgresPrograms.runClient(url.removeOptions(), "", TIMEOUT, "psql", "-XAtc", QUERY);
   }
 
   /** As {@link #readDefaults}, for a whole session. pgJDBC needs dates printed as ISO. */

@@ -2,6 +2,7 @@ package io.twoshape.postgres.sql;
 
 import com.google.common.base.Stopwatch;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,6 +23,7 @@ import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.fastpath.FastpathArg;
 import org.postgresql.jdbc.PreferQueryMode;
 
 /**
@@ -56,7 +57,11 @@ public final class SqlSession implements AutoCloseable {
 
   private static final int COPY_BUFFER_BYTES = 64 << 10;
 
+  /** The OID of pg_catalog.set_config in every version. */
+  private static final int SET_CONFIG_ID = 2078;
+
   private final DatabaseUrl url;
+  private DatabaseUrl serverUrl;
   private final PGSimpleDataSource source = new PGSimpleDataSource();
   private final String settings;
   private final Set<String> cachedTrueQueries = new HashSet<>();
@@ -75,9 +80,7 @@ public final class SqlSession implements AutoCloseable {
   private SqlSession(DatabaseUrl url, String applicationName, Duration timeout, String settings) {
     this.url = url;
     this.settings = settings;
-    source.setServerNames(
-        url.addresses().stream().map(DatabaseUrl.Address::getJdbcHost).toArray(String[]::new));
-    source.setPortNumbers(url.addresses().stream().mapToInt(DatabaseUrl.Address::port).toArray());
+    serverUrl = url;
     this.timeout = timeout;
     initialTimeout = timeout;
     connectionTimeout = timeout;
@@ -145,6 +148,33 @@ public final class SqlSession implements AutoCloseable {
 
   public DatabaseUrl getUrl() {
     return url;
+  }
+
+  /** Returns the URL with only the host to which this session is connected. */
+  public DatabaseUrl findServerUrl() {
+    return callConnection(_ -> serverUrl);
+  }
+
+  /**
+   * Sets {@code name} for this connection through the protocol's function call, whose arguments the
+   * server never logs, unlike a statement's parameters.
+   */
+  @SuppressWarnings("deprecation") // pgJDBC has no other interface to that message.
+  void setUnloggedSetting(String name, String value) {
+    FastpathArg[] arguments = {
+      new FastpathArg(name.getBytes(StandardCharsets.UTF_8)),
+      new FastpathArg(value.getBytes(StandardCharsets.UTF_8)),
+      new FastpathArg(new byte[] {0})
+    };
+    var _ =
+        callConnection(
+            open -> {
+              var _ =
+                  open.unwrap(PGConnection.class)
+                      .getFastpathAPI()
+                      .fastpath(SET_CONFIG_ID, arguments);
+              return true;
+            });
   }
 
   /** Sets the timeout of later statements. A change costs the next one a round trip. */
@@ -370,18 +400,19 @@ public final class SqlSession implements AutoCloseable {
   }
 
   private Connection openConnection() throws SQLException {
-    for (Map.Entry<String, String> parameter : url.getJdbcProperties().entrySet()) {
-      source.setProperty(parameter.getKey(), parameter.getValue());
-    }
-    Connection opened = source.getConnection(url.user(), url.findPassword().orElse(null));
+    ServerConnection server = ServerConnection.openConnection(url, source);
+    Connection opened = server.connection();
     try (Statement statement = opened.createStatement()) {
-      if (!settings.isEmpty()) {
+      if (settings.startsWith(SETTINGS)) {
+        server.runIfDirect(settings);
+      } else if (!settings.isEmpty()) {
         statement.execute(settings);
       }
     } catch (SQLException e) {
       opened.close();
       throw e;
     }
+    serverUrl = server.url();
     return opened;
   }
 }

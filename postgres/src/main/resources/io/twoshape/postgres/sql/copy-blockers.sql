@@ -29,7 +29,19 @@ generating_functions AS (
   FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
     JOIN pg_depend ON classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid JOIN pg_proc ON refclassid = pg_proc.tableoid AND refobjid = pg_proc.oid
     JOIN pg_language ON pg_language.oid = prolang AND lanname NOT IN ('c', 'internal')
-  WHERE attgenerated = 's')
+  WHERE attgenerated = 's'),
+-- The types of a server's own counters, and those that contain one.
+counter_types AS (
+  WITH RECURSIVE types (id) AS (
+    SELECT unnest('{xid, xid8, pg_snapshot, txid_snapshot, pg_lsn}'::regtype[])::oid
+    UNION
+    SELECT container FROM types JOIN (
+      SELECT oid, coalesce(nullif(typbasetype, 0), typelem) FROM pg_type
+      UNION ALL SELECT reltype, atttypid FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE relkind = 'c'
+    ) AS parts (container, part) ON part = id)
+  TABLE types),
+counter_call (pattern) AS (
+  VALUES ('\m(txid_current(_snapshot)?|pg_current_(xact_id|snapshot|wal(_insert|_flush)?_lsn))(_if_assigned)?"?\s*\('))
 SELECT DISTINCT 'inexact-equality', ARRAY[name, quote_ident(attname), type_id::regtype::text]::text[]
 FROM part_types JOIN pg_type ON oid = type_id
 WHERE typname = 'citext' OR collation_id IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
@@ -44,6 +56,17 @@ FROM row_functions, regexp_matches(regexp_replace(lower(prosrc), '(''[^'']*'')|'
    UNION ALL SELECT typname, typnamespace, 't' FROM pg_type WHERE oid >= 16384 AND typname NOT IN (SELECT typname FROM pg_type WHERE oid < 16384)
   ) AS objects (name, schema, kind)
 WHERE word[2] = objects.name AND word[CASE kind WHEN 'f' THEN 3 ELSE 1 END] IS NOT NULL AND schema::regnamespace::text !~ '^(pg_|twoshape)'
+UNION ALL
+SELECT 'server-counter', ARRAY[format('%s.%I', name, attname), 'column']
+FROM user_relations JOIN pg_attribute ON attrelid = user_relations.oid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum, counter_call
+WHERE relkind IN ('r', 'p') AND attnum > 0 AND attinhcount = 0
+  AND (atttypid IN (TABLE counter_types) OR CASE attgenerated WHEN '' THEN pg_get_expr(adbin, 0) ~ pattern END)
+UNION ALL
+SELECT 'server-counter', ARRAY[oid::regtype::text, 'domain'] FROM pg_type, counter_call WHERE typdefault ~ pattern
+UNION ALL
+SELECT 'server-counter', ARRAY[oid::regprocedure::text, 'function'] FROM pg_proc, counter_call
+WHERE CASE WHEN oid >= 16384 AND pronamespace::regnamespace::text !~ '^(pg_|twoshape)' THEN coalesce(pg_get_function_sqlbody(oid), prosrc) ~* pattern END
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = pg_proc.tableoid AND objid = pg_proc.oid AND deptype = 'e')
 UNION ALL
 SELECT 'unvalidated-domain', ARRAY[quote_ident(conname), contypid::regtype::text]::text[]
 FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated AND oid NOT IN (${time-dependent-checks})

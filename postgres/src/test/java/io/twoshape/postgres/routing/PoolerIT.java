@@ -371,7 +371,7 @@ final class PoolerIT {
   }
 
   private SqlSession connectClient() {
-    SqlSession client = new SqlSession(pgbouncer.createUrl(POOL, "app"), "test", TIMEOUT);
+    SqlSession client = SqlSession.createWithoutSettings(pgbouncer.createUrl(POOL, "app"), TIMEOUT);
     sessions.add(client);
     assertThat(queryDatabase(client)).isEqualTo(source.database());
     return client;

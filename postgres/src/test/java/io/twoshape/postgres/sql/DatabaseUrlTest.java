@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.server.config.ConfigurationException;
+import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.CharRange;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,13 +27,68 @@ final class DatabaseUrlTest {
     DatabaseUrl url =
         DatabaseUrl.parse(
             "postgresql://u@public:1/d?sslmode=require&subscription_host=private&subscription_port=2");
-    assertThat(url.formatSubscriberConnectionString())
+    assertThat(url.formatSubscriberConnectionString(url.getSingleAddress()))
         .contains("host='private'", "port='2'", "sslmode='require'")
         .doesNotContain("subscription");
     assertThat(url.formatConnectionString())
         .contains("host='public'", "port='1'")
         .doesNotContain("subscription");
     assertThat(url.getJdbcProperties()).containsOnlyKeys("sslmode");
+  }
+
+  @Test
+  void subscriberGetsOnlyThePrimaryAmongSeveralHosts() {
+    DatabaseUrl url = DatabaseUrl.parse("postgresql://u@a:1,b:2/d", Map.of());
+    assertThat(url.formatSubscriberConnectionString(url.addresses().getLast()))
+        .contains("host='b'", "port='2'", "target_session_attrs='primary'");
+  }
+
+  @Test
+  void environmentSuppliesTheParametersThatTheUrlLacks() {
+    Map<String, String> environment =
+        Map.of(
+            "PGSSLMODE",
+            "verify-full",
+            "PGSSLROOTCERT",
+            "/ca.crt",
+            "PGCHANNELBINDING",
+            "require",
+            "PGSSLCERT",
+            "");
+    DatabaseUrl url = DatabaseUrl.parse("postgresql://u@db/d?sslrootcert=/own.crt", environment);
+    assertThat(url.getJdbcProperties())
+        .isEqualTo(
+            Map.of(
+                "sslmode", "verify-full", "sslrootcert", "/own.crt", "channelBinding", "require"));
+    assertThat(url.formatSubscriberConnectionString(url.getSingleAddress()))
+        .contains("sslmode='verify-full'", "sslrootcert='/own.crt'", "channel_binding='require'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PGHOSTADDR", "PGSERVICE", "PGREQUIREAUTH", "PGSSLCRL", "PGREQUIRESSL"})
+  void variableThatOnlyLibpqWouldApplyIsRefused(String variable) {
+    assertThatThrownBy(() -> DatabaseUrl.parse("postgresql://u@db/d", Map.of(variable, "secret")))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(variable)
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void defaultRootCertificateIsVerified(@TempDir Path home) throws IOException {
+    ClientEnvironment environment = new ClientEnvironment(Map.of("HOME", home.toString()));
+    Map<String, String> properties = new HashMap<>(Map.of("sslmode", "require"));
+    environment.applyRootCertificate(properties);
+    assertThat(properties).isEqualTo(Map.of("sslmode", "require"));
+
+    Path file =
+        Files.createFile(Files.createDirectory(home.resolve(".postgresql")).resolve("root.crt"));
+    environment.applyRootCertificate(properties);
+    assertThat(properties)
+        .isEqualTo(Map.of("sslmode", "verify-ca", "sslrootcert", file.toString()));
+
+    Files.createFile(file.resolveSibling("root.crl"));
+    assertThatThrownBy(() -> environment.applyRootCertificate(properties))
+        .hasMessageContaining("revocation list");
   }
 
   @ParameterizedTest
