@@ -33,6 +33,22 @@ final class RollbackRepairIT extends ShapeFixture {
   }
 
   @Test
+  void discardWaitsForTheSourceThatAnAmendmentCorrects() {
+    shard.rollBackTo(Phase.EXPAND);
+    shard.setPaused(true);
+    shard.amendPlan(GRAMS_PLAN.replace("1000", "10"));
+    shard.rollBackTo(Phase.BASELINE);
+    Transition discard = new Transition.Discard(null);
+    shard.waitUntil(() -> shard.requestGates(discard).contains("preceded an amendment"));
+
+    shard.setPaused(false);
+    shard.awaitGates(discard);
+    discardShape();
+
+    assertThat(oldApp.queryLong("SELECT weight FROM t")).isEqualTo(175);
+  }
+
+  @Test
   void epochThatReplacesTheTriggersRestartsTheScan() {
     stopDriver();
     owner.execute(DISABLE + NEW_SHAPE_UPDATE + ENABLE);

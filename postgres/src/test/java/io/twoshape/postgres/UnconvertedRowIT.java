@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
@@ -95,6 +96,19 @@ final class UnconvertedRowIT extends ShapeFixture {
         "ALTER TABLE t DISABLE TRIGGER USER; ALTER TABLE t ADD label text; UPDATE t SET weight = 7");
     awaitCondition("twoshape_4_grams = 7000 FROM t");
     assertThat(shard.awaitBlockers(blockers -> blockers.contains("migrate verify"))).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the old shape right after an amendment")
+  void amendmentCorrectsTheOldShapeAtOnce() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN.replace("1000", "100"));
+    newApp.execute("UPDATE t SET grams = 7000");
+    shard.rollBackTo(Phase.EXPAND);
+    shard.setPaused(true);
+    shard.amendPlan(GRAMS_PLAN);
+    assertThat(oldApp.queryLong("SELECT weight FROM t"))
+        .as("the old shape right after an amendment")
+        .isEqualTo(7);
   }
 
   private void createUnconvertedRow(String plan, String rowState) {

@@ -3,10 +3,12 @@ package io.twoshape.postgres.shape;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A table's row of twoshape.bypassed_tables. The scan of a running migration repairs a write that
- * passed no trigger, but a rollback ends that scan. The row then calls for another.
+ * passed no trigger, and a source that an earlier attempt derived. But a rollback ends that scan.
+ * The row then calls for another.
  */
 public record BypassRecord(ShapeLayout layout) {
   /**
@@ -16,10 +18,29 @@ public record BypassRecord(ShapeLayout layout) {
     return layout.listTranslations().isEmpty()
         ? ""
         : "SELECT twoshape.run_script(%s) WHERE twoshape.record_bypass(%s, %s);\n"
-            .formatted(
-                Sql.quoteText(restartsScan ? ShapeRepairs.RESTART_SCAN : ""),
-                layout.table().id(),
-                new ConversionChecks(layout).formatTriggerFunctionId());
+                .formatted(
+                    Sql.quoteText(restartsScan ? ShapeRepairs.RESTART_SCAN : ""),
+                    layout.table().id(),
+                    new ConversionChecks(layout).formatTriggerFunctionId())
+            + formatAttemptRecording();
+  }
+
+  private String formatAttemptRecording() {
+    return layout.migration().earlierAttempts().isEmpty()
+        ? ""
+        : "INSERT INTO twoshape.bypassed_tables AS bypassed VALUES (%s) ON CONFLICT (table_number) DO UPDATE SET bypass_count = bypassed.bypass_count + 1;\n"
+            .formatted(layout.table().id());
+  }
+
+  /** Returns the condition that the sources of row t may lack a write of its targets. */
+  public String formatRepairCondition() {
+    return layout.listTranslations().stream()
+        .map(
+            translation ->
+                " OR t.%1$s < 0 AND t.%1$s <> -%2$s"
+                    .formatted(translation.origin().quoteName(), layout.migration().attempt()))
+        .collect(
+            Collectors.joining("", "(" + new RowStamp(layout).formatUntranslatedCondition(), ")"));
   }
 
   /**
@@ -49,7 +70,7 @@ public record BypassRecord(ShapeLayout layout) {
         : session.queryTexts(
             "SELECT coalesce(twoshape.find_disabled_trigger(?::regclass), ?)",
             layout.stored().quoteName(),
-            "writes to %s may have bypassed the trigger, so discard waits for a scan of its rows"
+            "writes to %s may have bypassed the trigger or preceded an amendment, so discard waits for a scan of its rows"
                 .formatted(layout.stored().quoteName()));
   }
 }

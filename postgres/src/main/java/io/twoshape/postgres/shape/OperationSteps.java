@@ -23,6 +23,7 @@ interface OperationSteps {
         .keySet()
         .forEach(name -> steps.add(new NotNullChange(layout, name)));
     steps.add(new ForeignKeyGuard(layout));
+    steps.add(new NullInsertCheck(layout));
     steps.addAll(IntegerWidening.listWidenings(layout));
     layout
         .plan()

@@ -34,7 +34,7 @@ import java.util.function.Supplier;
  * tables.
  */
 public record PlanDryRun(SqlSession session, ShapeLayout layout, List<ShapeLayout> planLayouts) {
-  private static final String SCHEMA = "twoshape_trial";
+  static final String SCHEMA = "twoshape_trial";
 
   /**
    * These are not immutable in general, but they are for text. An inlined stub would be a constant

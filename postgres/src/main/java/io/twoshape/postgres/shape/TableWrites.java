@@ -47,17 +47,21 @@ record TableWrites(ShapeLayout layout, Translation translation) {
             .collect(Collectors.joining());
   }
 
-  /** A changed side is assigned, so these find an update that assigns both and changes one. */
+  /**
+   * A changed side is assigned, so these find an update that assigns both and changes one. They
+   * follow {@link RefinedRowGuard}, and precede the application's triggers, which can change a
+   * side.
+   */
   private String formatSideTriggers(UpdateGuards guards) {
     return guards.formatUpdateTrigger(
-            TableTriggers.LAST_PREFIX,
-            "assigned_source_" + translation.index(),
+            TableTriggers.FIRST_PREFIX,
+            "side_source_" + translation.index(),
             translation.sources(),
             formatChange(translation.targets()),
             formatMarking(formatBothSidesMark()))
         + guards.formatUpdateTrigger(
-            TableTriggers.LAST_PREFIX,
-            "assigned_target_" + translation.index(),
+            TableTriggers.FIRST_PREFIX,
+            "side_target_" + translation.index(),
             translation.targets(),
             formatChange(translation.sources()),
             formatMarking(formatBothSidesMark()));
@@ -82,6 +86,7 @@ record TableWrites(ShapeLayout layout, Translation translation) {
               source_changed := %6$s;
             END IF;
             %7$s
+          %10$s
           END IF;
         ELSIF NEW.%8$s IS NULL AND NOT (source_changed OR target_changed) THEN
           %9$s
@@ -96,7 +101,20 @@ record TableWrites(ShapeLayout layout, Translation translation) {
             formatUnchangedDefaultCondition(),
             formatTargetDefaultCheck(),
             translation.origin().quoteName(),
-            formatOriginInference("NULL"));
+            formatOriginInference("NULL"),
+            formatNullInsertBranch());
+  }
+
+  /**
+   * Only the new version can omit a required source. {@link NullInsertCheck} has the other case.
+   */
+  private String formatNullInsertBranch() {
+    return layout.table().getWritableShapes().contains(layout.migration().target())
+            && translation.targets().stream().allMatch(CatalogColumn::nullable)
+            && translation.sources().stream().anyMatch(source -> !source.nullable())
+        ? "ELSIF num_nonnulls(%s) = 0 THEN source_changed := false; target_changed := true;"
+            .formatted(CatalogColumn.formatReferences("NEW", translation.sources()))
+        : "";
   }
 
   /**

@@ -106,7 +106,7 @@ public record Translation(
   /** Returns whether the one target is the one source, or a cast of it, as after ALTER COLUMN. */
   boolean keepsValues() {
     if (operation instanceof ChangeType change) {
-      return change.findExpression(Direction.UP).isEmpty();
+      return change.findExpression(Direction.UP).isEmpty() && change.findNullValue().isEmpty();
     }
     String source = "\"?" + Pattern.quote(operation.getInputNames(Direction.UP).getFirst()) + "\"?";
     String type =

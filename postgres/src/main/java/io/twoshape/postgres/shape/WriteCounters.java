@@ -47,7 +47,7 @@ record WriteCounters(ShapeLayout layout) {
    * Returns the condition that no foreign key's action has made an update. An old key also acts on
    * a write of the new version, and contract drops it.
    */
-  private static String formatClientUpdateCondition(List<CatalogColumn> sources) {
+  static String formatClientUpdateCondition(List<CatalogColumn> sources) {
     return "pg_trigger_depth() = 1 OR NOT twoshape.has_foreign_key_action(TG_RELID, ARRAY[%s]::name[])"
         .formatted(
             Sql.formatList(

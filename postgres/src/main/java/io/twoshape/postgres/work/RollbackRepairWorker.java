@@ -59,7 +59,10 @@ final class RollbackRepairWorker extends Reconciler {
     session.execute(triggerCheck, layout.stored().quoteName());
     KeyRange range = KeyRange.findNext(session, layout.stored(), cursor, RANGE_ROW_COUNT);
     // Nothing reads the queue after a rollback, so a range with a locked row is repeated.
-    if (new RowConverter(layout, fence).convertRange(session, range).lostRaceCount() > 0) {
+    if (new RowConverter(layout, fence)
+            .convertRange(session, range, new BypassRecord(layout).formatRepairCondition())
+            .lostRaceCount()
+        > 0) {
       return RETRY_INTERVAL;
     }
     cursor = range.end();

@@ -86,6 +86,11 @@ final class RowConverter {
   }
 
   Counts convertRange(SqlSession session, KeyRange range) {
+    return convertRange(session, range, formatPendingCondition());
+  }
+
+  /** Converts each row t of {@code range} that meets {@code condition}. */
+  Counts convertRange(SqlSession session, KeyRange range, String condition) {
     long rowCount = 0;
     long lostRaceCount = 0;
     for (KeyRange part : range.splitBySize(session, listDeferredSources())) {
@@ -93,9 +98,7 @@ final class RowConverter {
           session.queryRows(
               "%s %s AND %s"
                   .formatted(
-                      formatSelectList("NULL::jsonb", "'{}'"),
-                      part.formatClauses(),
-                      formatPendingCondition()),
+                      formatSelectList("NULL::jsonb", "'{}'"), part.formatClauses(), condition),
               this::refineRow,
               part.listParameters());
       rowCount += rows.size();

@@ -55,6 +55,14 @@ BEGIN
       AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd')));
 END $$;
 
+CREATE OR REPLACE FUNCTION twoshape.is_referenced(partition_id regclass, column_names name[]) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
+    WHERE confrelid = partition_id AND attname = ANY (column_names));
+END $$;
+
 -- See ForeignKeyGuard. A partitioned table gets no check, because ATTACH PARTITION would then require it.
 CREATE OR REPLACE FUNCTION twoshape.guard_foreign_keys(
   table_id regclass, check_name name, column_names name[], condition text, replaces_existing boolean
