@@ -117,6 +117,10 @@ public enum Check {
       ERROR,
       "some rows no longer pass constraint %1$s, so they cannot be converted",
       "run ALTER TABLE %2$s DROP CONSTRAINT %1$s, and add it as NOT VALID from dual-shape on"),
+  CONVERSION_TIME_ZONE(
+      WARNING,
+      "function %1$s computes a generated column or an index entry, which conversion would do again in UTC",
+      "run ALTER FUNCTION %1$s SET TimeZone = 'UTC', or the zone of your applications"),
   TABLE_LOCK(
       ERROR,
       "transactions hold the lock of table %1$s for too long, such as %2$s",
@@ -327,12 +331,12 @@ public enum Check {
       "add a primary key that is not deferrable, or a unique index on NOT NULL columns"),
   UNQUALIFIED_NAME(
       WARNING,
-      "function %1$s uses %2$s without its schema, which fails in replication, where "
+      "function %1$s uses %2$s without its schema, which fails in conversion and replication, where "
           + "search_path is empty",
       "run ALTER FUNCTION %1$s SET search_path = %3$s"),
   UNQUALIFIED_OPERATOR(
       ERROR,
-      "function %1$s uses type %2$s, whose operators are not found in replication, where "
+      "function %1$s uses type %2$s, whose operators are not found in conversion and replication, where "
           + "search_path is empty",
       "run ALTER FUNCTION %1$s SET search_path = %3$s"),
   UNVALIDATED_DOMAIN(

@@ -5,6 +5,7 @@ import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether every row has its target shape. A step repeats its gate's check under the
@@ -27,17 +28,29 @@ public record ConversionChecks(ShapeLayout layout) {
   }
 
   /**
-   * Returns a finding for each check that reads the clock and that a row no longer passes. An
-   * update evaluates every check, so that row could not be converted.
+   * An update evaluates every check, index and generated column of a row. Returns a finding for
+   * each one that would give another result now, or with the driver's settings.
    */
   List<Finding> listExpiredChecks(SqlSession session) {
-    if (layout.listTranslations().isEmpty()) {
-      return List.of();
-    }
+    return layout.listTranslations().isEmpty()
+        ? List.of()
+        : Stream.concat(
+                Finding.queryFindings(
+                    session, Sql.loadScript("conversion-blockers"), layout.stored().quoteName())
+                    .stream(),
+                listFailingChecks(session).stream())
+            .toList();
+  }
+
+  private List<Finding> listFailingChecks(SqlSession session) {
     return session
         .queryTexts(
             """
             WITH checks AS MATERIALIZED (SELECT * FROM pg_constraint WHERE coalesce(pg_partition_root(conrelid), conrelid) = ?::regclass AND oid IN (
+              SELECT oid FROM pg_constraint, regexp_matches(conbin::text, ':(?:op)?funcid (\\d+)', 'g') AS call
+              WHERE coninhcount = 0 AND NOT to_jsonb(pg_constraint) @> '{"conenforced": false}' AND conname !~ '^twoshape_'
+                AND (SELECT provolatile <> 'i' FROM pg_proc WHERE pg_proc.oid = call[1]::oid)
+              UNION ALL
             """
                 + Sql.loadScript("time-dependent-checks")
                 + """

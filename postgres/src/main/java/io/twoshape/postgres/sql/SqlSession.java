@@ -233,13 +233,7 @@ public final class SqlSession implements AutoCloseable {
     return callStatements(
         open -> {
           try (PreparedStatement statement = open.prepareStatement(sql)) {
-            for (int index = 0; index < parameters.length; index++) {
-              statement.setObject(
-                  index + 1,
-                  parameters[index] instanceof List<?> list
-                      ? list.toArray(new String[0])
-                      : parameters[index]);
-            }
+            setParameters(statement, parameters);
             List<T> rows = new ArrayList<>();
             for (boolean hasRows = statement.execute();
                 hasRows || statement.getUpdateCount() >= 0; ) {
@@ -255,6 +249,48 @@ public final class SqlSession implements AutoCloseable {
             return rows;
           }
         });
+  }
+
+  /**
+   * Commits the transaction that {@code sql} begins, in the same round trip, or undoes it. Returns
+   * the rows of the last statement that has a result.
+   */
+  public <T> List<T> queryAndCommit(
+      String sql, RowMapper<T> mapper, @Nullable Object... parameters) {
+    try {
+      return callConnection(
+          open -> {
+            try (PreparedStatement statement = open.prepareStatement(sql + "; COMMIT")) {
+              setParameters(statement, parameters);
+              ResultSet last = null;
+              for (boolean hasRows = statement.execute();
+                  hasRows || statement.getUpdateCount() >= 0;
+                  hasRows = statement.getMoreResults(Statement.KEEP_CURRENT_RESULT)) {
+                last = hasRows ? statement.getResultSet() : last;
+              }
+              List<T> rows = new ArrayList<>();
+              while (last != null && last.next()) {
+                rows.add(mapper.mapRow(last));
+              }
+              return rows;
+            }
+          });
+    } finally {
+      if (isInTransaction()) {
+        rollBack();
+      }
+    }
+  }
+
+  private static void setParameters(PreparedStatement statement, @Nullable Object[] parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(
+          index + 1,
+          parameters[index] instanceof List<?> list
+              ? list.toArray(new String[0])
+              : parameters[index]);
+    }
   }
 
   public List<String> queryTexts(String sql, @Nullable Object... parameters) {
@@ -289,11 +325,15 @@ public final class SqlSession implements AutoCloseable {
     try {
       return action.get();
     } finally {
-      try {
-        execute("ROLLBACK");
-      } catch (DatabaseException e) {
-        close();
-      }
+      rollBack();
+    }
+  }
+
+  private void rollBack() {
+    try {
+      execute("ROLLBACK");
+    } catch (DatabaseException e) {
+      close();
     }
   }
 

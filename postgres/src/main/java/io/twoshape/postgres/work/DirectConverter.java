@@ -152,15 +152,21 @@ final class DirectConverter {
     }
     ForeignKeyChecks keyChecks = rowConverter.getKeyChecks(session);
     try {
-      return session.queryLong(
-          rowConverter.formatPreamble(keyChecks)
-              + UpdateGuards.FINAL_VALUES
-              + "SELECT row_count FROM twoshape.try_statement(%s, ?) AS result (row_count bigint)"
-                  .formatted(Sql.quoteText(formatUpdate(batch, keyChecks))),
-          batch.parameters());
+      return rowConverter
+          .getIsolation()
+          .runUpdate(
+              session,
+              batch.tableName(),
+              rowConverter.formatPreamble(keyChecks)
+                  + UpdateGuards.FINAL_VALUES
+                  + "SELECT row_count FROM twoshape.try_statement(%s, ?) AS result (row_count bigint)"
+                      .formatted(Sql.quoteText(formatUpdate(batch, keyChecks))),
+              row -> row.getLong(1),
+              batch.parameters())
+          .getFirst();
     } catch (DatabaseException e) {
       // A deferred constraint fails at the commit.
-      if (RowConverter.isRowError(e)) {
+      if (RowConverter.isRowError(e) || RowConverter.isLostRace(e)) {
         return 0;
       }
       throw e;

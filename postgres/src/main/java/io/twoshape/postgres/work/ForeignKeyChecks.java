@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks the constraints on translated columns that PostgreSQL enforces by triggers, which the
  * replica role of a conversion skips: foreign keys, and deferrable unique or exclusion constraints.
+ * It also checks that no generated column changes.
  */
 public final class ForeignKeyChecks {
   /**
@@ -74,6 +75,18 @@ public final class ForeignKeyChecks {
       WHERE contype = 'f' AND conparentid = 0 AND conname !~ '^twoshape_'
       """;
 
+  /** An update computes these again, and a user's function may depend on the session's settings. */
+  private static final String GENERATED_COLUMNS =
+      """
+      SELECT pg_attrdef.oid, true, true,
+        format(', CASE WHEN EXISTS (SELECT FROM %s AS stored WHERE %s AND NOT record_image_eq(ROW(stored.%3$I), ROW(t.%3$I))) THEN twoshape.refuse_generated_value() END',
+               adrelid::regclass, ?::text, attname), NULL
+      FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+      WHERE adrelid = to_regclass(?) AND attgenerated = 's'
+        AND EXISTS (SELECT FROM pg_depend WHERE classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
+        AND NOT EXISTS (SELECT FROM pg_attribute AS input WHERE input.attrelid = adrelid AND input.attname = ANY (?::name[]) AND adbin::text ~ (':varattno ' || input.attnum || ' '))
+      """;
+
   /** PostgreSQL's own check runs as the parent's owner, but only outside the replica role. */
   private static final String SERVER_CHECK_SETTINGS =
       """
@@ -110,7 +123,8 @@ public final class ForeignKeyChecks {
             .toList();
     keys =
         session.queryRows(
-            String.join("UNION ALL\n", CHECKS, REFERENCES, DEFERRABLE_CONSTRAINTS),
+            String.join(
+                "UNION ALL\n", CHECKS, REFERENCES, GENERATED_COLUMNS, DEFERRABLE_CONSTRAINTS),
             row ->
                 new ForeignKey(
                     row.getString(1),
@@ -118,6 +132,9 @@ public final class ForeignKeyChecks {
                     row.getBoolean(3),
                     row.getString(4),
                     row.getString(5)),
+            sameRow,
+            table,
+            targets,
             sameRow,
             table,
             targets,

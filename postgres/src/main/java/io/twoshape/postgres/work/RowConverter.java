@@ -56,6 +56,7 @@ final class RowConverter {
       """;
 
   private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String SERIALIZATION_FAILURE = "40001";
   private static final String CHECK_VIOLATION = "23514";
   private static final String INVALID_VERSION = "";
 
@@ -75,6 +76,7 @@ final class RowConverter {
   private final String fence;
   private final List<Translation> deferred;
   private final AtomicBoolean metLockedParent = new AtomicBoolean();
+  private final UpdateIsolation isolation = new UpdateIsolation();
   private volatile @Nullable ForeignKeyChecks keptKeyChecks;
   private long waitDueNanos = System.nanoTime();
 
@@ -136,10 +138,20 @@ final class RowConverter {
         + UpdateGuards.EXEMPTION
         + """
         SELECT twoshape.try_setting('session_replication_role', 'replica');
-        SET LOCAL synchronous_commit = off;
+        SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = 0;
         """
         + PLANNER_SETTINGS
         + keyChecks.formatSettings();
+  }
+
+  UpdateIsolation getIsolation() {
+    return isolation;
+  }
+
+  /** Returns whether another transaction has made an update fail, whichever rows it has. */
+  static boolean isLostRace(DatabaseException error) {
+    return error.getSqlState().equals(LOCK_NOT_AVAILABLE)
+        || error.getSqlState().equals(SERIALIZATION_FAILURE);
   }
 
   static boolean isRowError(DatabaseException error) {
@@ -293,18 +305,24 @@ final class RowConverter {
             Stream.of(rows.stream().flatMap(row -> row.entryIds().stream()).toList()));
     try {
       ForeignKeyChecks keyChecks = getKeyChecks(session);
-      return session
-          .queryRows(
-              formatPreamble(keyChecks)
-                  + (waitsForLock ? formatLockWait() : "")
-                  + formatUpdate(keyChecks),
-              result -> readQueuedRows(result, rows),
-              Stream.concat(waitsForLock ? Stream.of(first.getKey()) : Stream.empty(), arrays)
-                  .toArray())
+      // Queueing a row again updates none, so that runs at the session's level and cannot lose a
+      // race.
+      boolean onlyQueues = INVALID_VERSION.equals(first.alternatives().getFirst().get(1));
+      String sql =
+          formatPreamble(keyChecks)
+              + (waitsForLock ? formatLockWait() : "")
+              + formatUpdate(keyChecks);
+      SqlSession.RowMapper<List<RowUpdate>> mapper = result -> readQueuedRows(result, rows);
+      Object[] parameters =
+          Stream.concat(waitsForLock ? Stream.of(first.getKey()) : Stream.empty(), arrays)
+              .toArray();
+      return (onlyQueues
+              ? session.queryRows(sql, mapper, parameters)
+              : isolation.runUpdate(session, layout.stored().quoteName(), sql, mapper, parameters))
           .getFirst();
     } catch (DatabaseException e) {
       keptKeyChecks = null;
-      boolean isLocked = e.getSqlState().equals(LOCK_NOT_AVAILABLE);
+      boolean isLocked = isLostRace(e);
       if (!isLocked && !isRowError(e)) {
         throw e;
       }

@@ -30,3 +30,20 @@ BEGIN
     WHERE NOT tgisinternal AND tgname !~ 'twoshape_'
       AND tgenabled::text IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END));
 END $$;
+
+-- Ends an update at a lower level if a client may use SERIALIZABLE, whose predicate locks would miss the new row versions.
+CREATE OR REPLACE PROCEDURE twoshape.refuse_serializable_clients() LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (
+    SELECT FROM pg_database WHERE datname = current_database() AND (
+      EXISTS (SELECT FROM pg_db_role_setting WHERE setdatabase IN (0, oid) AND setconfig::text ~* 'default_transaction_isolation=serializable')
+      OR EXISTS (SELECT FROM pg_locks WHERE mode = 'SIReadLock' AND database = oid)))
+  THEN
+    RAISE 'the driver repeats this update as SERIALIZABLE' USING ERRCODE = 'TS005';
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.refuse_generated_value() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'the conversion would change a generated column' USING ERRCODE = 'integrity_constraint_violation';
+END $$;

@@ -9,20 +9,10 @@
     FROM parts JOIN pg_type ON oid = type_id LEFT JOIN pg_attribute ON attrelid = typrelid AND attnum > 0 AND NOT attisdropped
     WHERE typtype IN ('c', 'd') OR typcategory = 'A')
   TABLE parts),
--- The functions that the standby calls for each row.
-row_functions AS (
-  WITH RECURSIVE candidates AS (
-    SELECT oid, proname, prosrc FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))
-      AND coalesce(proconfig::text, '') !~ 'search_path='),
-  called (id) AS (
-    SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND (classid, objid) IN (
-      SELECT tableoid, oid FROM pg_constraint UNION ALL SELECT tableoid, oid FROM pg_class WHERE relkind IN ('i', 'p')
-      UNION ALL SELECT pg_attrdef.tableoid, oid FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '')
-    UNION
-    SELECT callee.oid FROM called JOIN candidates AS caller ON caller.oid = id JOIN candidates AS callee
-      ON strpos(lower(caller.prosrc), '.' || callee.proname || '(') > 0
-        OR callee.oid IN (SELECT refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = id AND refclassid = classid))
-  SELECT candidates.* FROM called JOIN candidates ON oid = id),
+function_users AS (
+  SELECT tableoid, oid FROM pg_constraint UNION ALL SELECT tableoid, oid FROM pg_class WHERE relkind IN ('i', 'p')
+  UNION ALL SELECT pg_attrdef.tableoid, oid FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> ''),
+${row-functions},
 -- Each site computes a stored generated column.
 generating_functions AS (
   SELECT attrelid, attname, attinhcount, pg_proc.oid::regprocedure AS function_id, proconfig, CASE WHEN prokind = 'f' THEN pg_get_functiondef(pg_proc.oid) END AS definition
@@ -49,14 +39,6 @@ WHERE typname = 'citext' OR collation_id IN (SELECT oid FROM pg_collation WHERE 
     SELECT FROM pg_opclass JOIN pg_am ON pg_am.oid = opcmethod WHERE opcdefault AND amname IN ('btree', 'hash')
       AND (opcintype = type_id OR opcintype IN (SELECT casttarget FROM pg_cast WHERE castsource = type_id AND castmethod = 'b' AND castcontext = 'i')))
 UNION ALL
-SELECT DISTINCT 'unqualified-name',
-       ARRAY[row_functions.oid::regprocedure::text, quote_ident(objects.name), schema::regnamespace::text]::text[]
-FROM row_functions, regexp_matches(regexp_replace(lower(prosrc), '(''[^'']*'')|' || ${comment-pattern}, '\1 ', 'g'), '(::|\m(?:from|join)\s+)?(?<![.\w"])(\w+)(\s*\()?', 'g') AS word,
-  (SELECT proname, pronamespace, 'f' FROM pg_proc WHERE oid >= 16384 AND proname NOT IN (SELECT proname FROM pg_proc WHERE oid < 16384)
-   UNION ALL SELECT typname, typnamespace, 't' FROM pg_type WHERE oid >= 16384 AND typname NOT IN (SELECT typname FROM pg_type WHERE oid < 16384)
-  ) AS objects (name, schema, kind)
-WHERE word[2] = objects.name AND word[CASE kind WHEN 'f' THEN 3 ELSE 1 END] IS NOT NULL AND schema::regnamespace::text !~ '^(pg_|twoshape)'
-UNION ALL
 SELECT 'server-counter', ARRAY[format('%s.%I', name, attname), 'column']
 FROM user_relations JOIN pg_attribute ON attrelid = user_relations.oid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum, counter_call
 WHERE relkind IN ('r', 'p') AND attnum > 0 AND attinhcount = 0
@@ -78,12 +60,7 @@ UNION ALL
 SELECT 'enum-hash-partition', ARRAY[partrelid::regclass]::text[]
 FROM pg_partitioned_table WHERE partstrat = 'h' AND EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype)
 UNION ALL
--- Without its schema, an operator of such a type silently becomes that of a built-in type.
-SELECT DISTINCT 'unqualified-operator',
-       ARRAY[row_functions.oid::regprocedure::text, base.oid::regtype::text, base.typnamespace::regnamespace::text]::text[]
-FROM row_functions JOIN pg_proc USING (oid, prosrc), pg_cast JOIN pg_type AS base ON base.oid = castsource JOIN pg_type AS used ON base.oid IN (used.oid, used.typbasetype, used.typelem)
-WHERE castsource >= 16384 AND casttarget < 16384 AND castcontext = 'i' AND prosqlbody IS NULL
-  AND (used.oid = ANY (proargtypes) OR strpos(replace(lower(prosrc), '"', ''), CASE WHEN used.typname = ANY (proargnames) THEN '.' ELSE '' END || used.typname) > 0)
+${search-path-blockers}
 UNION ALL
 -- IMMUTABLE is often declared for a cast that depends on the time zone.
 SELECT DISTINCT 'generated-time-zone', ARRAY[function_id]::text[]

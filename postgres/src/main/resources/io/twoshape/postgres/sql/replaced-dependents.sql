@@ -3,7 +3,7 @@
 -- whole plan replaces.
 WITH plan (table_id, replaced, widened) AS (SELECT ?::regclass, ?::name[], ?::name[]),
 tables AS (SELECT table_id AS oid FROM plan UNION SELECT relid FROM plan, pg_partition_tree(table_id)),
-objects (catalog, id, relation_id, name, kind, index_id, definition) AS (
+objects (catalog, id, relation_id, name, kind, index_id, definition) AS MATERIALIZED (
   SELECT coalesce(key.tableoid, pg_class.tableoid), coalesce(key.oid, indexrelid), indrelid, relname,
     CASE WHEN indisunique THEN 'UNIQUE_INDEX' ELSE 'INDEX' END,
     indexrelid, substr(definition, strpos(definition, target) + length(target))
