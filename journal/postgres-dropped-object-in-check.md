@@ -6,6 +6,7 @@
 
 **Cause.** `pg_get_constraintdef`, `pg_describe_object` and their like read the current catalog, not the statement's snapshot, and return null for a dropped object.
 
-**Fix.** The list of dependents leaves such an object out. A finding with a null argument, or a table that is gone, is a conflict, which the callers repeat.
+**Fix.** The list of dependents leaves such an object out. The first attempt only added that filter, and failed again in `WidenIntegerIT`: the planner had inlined the call, so the filter and the output each made their own. It is now materialized.
+ A finding with a null argument, or a table that is gone, is a conflict, which the callers repeat.
 
 **Test.** Every test on PostgreSQL, through `HiddenFailures`. None forces the race.
