@@ -5,6 +5,8 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +60,7 @@ public final class PostgresPrograms {
             "--no-password",
             "--dbname="
                 + primary.formatConnectionString()
+                + formatHostAddress(primary.getSingleAddress())
                 + " "
                 + DatabaseUrl.formatSetting(
                     "options", url.parameters().getOrDefault("options", "") + " " + serverOptions));
@@ -65,6 +68,19 @@ public final class PostgresPrograms {
     ClientEnvironment.removeClientVariables(builder.environment());
     primary.findPassword().ifPresent(password -> builder.environment().put("PGPASSWORD", password));
     return runProgram(builder, timeout);
+  }
+
+  /** Gives libpq the address that pgJDBC uses, because the two resolve a name separately. */
+  private static String formatHostAddress(DatabaseUrl.Address address) {
+    try {
+      return address.isUnixSocket()
+          ? ""
+          : " "
+              + DatabaseUrl.formatSetting(
+                  "hostaddr", InetAddress.getByName(address.host()).getHostAddress());
+    } catch (UnknownHostException e) {
+      throw new DatabaseException("cannot resolve host " + e.getMessage());
+    }
   }
 
   /** A program gets one password, which must reach only its own host. */

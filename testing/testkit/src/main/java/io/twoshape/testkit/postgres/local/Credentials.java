@@ -26,8 +26,6 @@ record Credentials(String password, String scramSecret, Path hostsFile) {
         : Map.of(
             "PGPASSWORD",
             password,
-            "PGHOSTADDR",
-            SiteServer.getAddress(Site.B),
             "JDK_JAVA_OPTIONS",
             "\"-Djdk.net.hosts.file=" + hostsFile + "\"");
   }
