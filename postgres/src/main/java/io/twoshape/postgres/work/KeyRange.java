@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * The rows with keys above {@code start} and up to {@code end}. A bound is the text of each key
- * column, or empty at the table's end.
+ * column, or empty at the table's end. A key that the driver cannot read is no bound.
  */
 record KeyRange(CatalogTable table, List<String> start, List<String> end) {
   /** A query that fetches values of any width stops after the row that exceeds this. */
@@ -34,8 +34,8 @@ record KeyRange(CatalogTable table, List<String> start, List<String> end) {
   KeyRange findPrefix(SqlSession session, int rowCount) {
     return findPrefix(
         session,
-        "(SELECT %s %s ORDER BY %1$s OFFSET %3$s LIMIT 1) AS t"
-            .formatted(formatKey(), formatClauses(), rowCount - 1));
+        "(SELECT %s %s ORDER BY %1$s OFFSET %3$s) AS t WHERE %4$s LIMIT 1"
+            .formatted(formatKey(), formatClauses(), rowCount - 1, formatBoundCondition()));
   }
 
   /** Divides the range into parts of similar size, by the keys of some random pages. */
@@ -56,14 +56,15 @@ record KeyRange(CatalogTable table, List<String> start, List<String> end) {
             """
             (SELECT %1$s, row_number() OVER (ORDER BY %1$s) AS twoshape_number
              FROM %2$s TABLESAMPLE SYSTEM (%3$s) WHERE %4$s) AS t
-            WHERE mod(twoshape_number, %5$s) = 0 ORDER BY twoshape_number
+            WHERE mod(twoshape_number, %5$s) = 0 AND %6$s ORDER BY twoshape_number
             """
                 .formatted(
                     formatKey(),
                     table.formatSource(),
                     percent,
                     formatCondition(_ -> "?"),
-                    SAMPLED_KEYS_PER_PART))) {
+                    SAMPLED_KEYS_PER_PART,
+                    formatBoundCondition()))) {
       parts.add(new KeyRange(table, partStart, bound));
       partStart = bound;
     }
@@ -88,13 +89,14 @@ record KeyRange(CatalogTable table, List<String> start, List<String> end) {
               session,
               """
               (SELECT %1$s, sum(%2$s) OVER (ORDER BY %1$s ROWS UNBOUNDED PRECEDING) AS twoshape_size %3$s) AS t
-              WHERE twoshape_size > %4$s ORDER BY %1$s LIMIT 1
+              WHERE twoshape_size > %4$s AND %5$s ORDER BY %1$s LIMIT 1
               """
                   .formatted(
                       formatKey(),
                       formatSize(columns),
                       remainder.formatClauses(),
-                      FETCHED_BYTES_MAX));
+                      FETCHED_BYTES_MAX,
+                      formatBoundCondition()));
       if (part.equals(remainder)) {
         break;
       }
@@ -156,6 +158,10 @@ record KeyRange(CatalogTable table, List<String> start, List<String> end) {
                     formatParameter.apply(firstIndex + key.indexOf(column))
                         + "::"
                         + column.type()));
+  }
+
+  private String formatBoundCondition() {
+    return FetchedText.formatCondition(table.key(), FetchedText.BYTES_MAX);
   }
 
   private String formatKey() {

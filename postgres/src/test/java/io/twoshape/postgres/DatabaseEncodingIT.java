@@ -9,16 +9,17 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A database that is not in UTF8 can hold bytes that the driver's session cannot receive. */
-final class RefinementEncodingIT {
+final class DatabaseEncodingIT {
   private static final String UNREADABLE = "convert_from('\\x9d', 'WIN1252')";
 
   @AutoClose private final DrivenShard shard = new DrivenShard();
 
-  RefinementEncodingIT() throws Exception {}
+  DatabaseEncodingIT() throws Exception {}
 
   @Test
   void textWithoutAUtf8FormStaysUnparsedAndStopsNoOtherRow() {
     recreateDatabase(Site.A, "WIN1252");
+    shard.startNextTerm();
     shard.createTables(ShapeFixture.ADDRESS_TABLE + ", (2, %s), (3, NULL)".formatted(UNREADABLE));
     shard.startMigration(ShapeFixture.readAddressPlan());
     shard.advanceTo(Phase.DUAL_SHAPE);
@@ -38,6 +39,18 @@ final class RefinementEncodingIT {
         .containsExactly("Boston", "true", "Salem", "true", "Berlin");
   }
 
+  @Test
+  void keyWithoutAUtf8FormStopsNoVerification() {
+    recreateDatabase(Site.A, "SQL_ASCII");
+    recreateDatabase(Site.B, "SQL_ASCII");
+    shard.startNextTerm();
+    shard.createTables(
+        "CREATE TABLE t (name text PRIMARY KEY); INSERT INTO t SELECT id || convert_from(CASE WHEN id % 999 = 0 THEN 'e' ELSE '\\xe9' END::bytea, 'SQL_ASCII') FROM generate_series(1, 60000) AS id");
+    shard.startMigration("name: move\ntarget_site: b\n");
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    assertThat(shard.queryAsAdmin(Site.B, "SELECT count(*) FROM t")).containsExactly("60000");
+  }
+
   private void recreateDatabase(Site site, String encoding) {
     shard.endTerm();
     String name = shard.shard.getUrl(site).database();
@@ -47,6 +60,5 @@ final class RefinementEncodingIT {
           "CREATE DATABASE %s OWNER owner TEMPLATE template0 ENCODING '%s' LOCALE 'C'"
               .formatted(name, encoding));
     }
-    shard.startNextTerm();
   }
 }
