@@ -10,6 +10,8 @@ as in a copy of a running node.
 every replica.
 0.2.0: rolled back, after an amendment that fails on one row.
 0.3.0: one migration is contracted, and the next is in phase site-cutover.
+0.4.0-PHASE: a move in that phase, with rows-v2.json. In backfill it is paused halfway, and in
+site-cutover the old shape is disabled.
 """
 
 import json
@@ -34,6 +36,7 @@ ADDRESSES = ("{} State Highway #35, Wall, NJ 07719",  # Release 0.1.0 takes "#35
 WRITTEN_FIELDS = {"street": "7 Oak Ave", "unit": "rear, left", "city": "Salem", "region": "OR",
                   "postal_code": "97301"}
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+has_cut_over = False
 
 
 def run_command(*arguments, stdin=None):
@@ -47,7 +50,8 @@ def get_status():
 
 def send_request(method, path, body=None):
     nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
-    url = next(node["http_url"] for node in nodes if node["role"] == "store")
+    site = "b" if has_cut_over else "a"
+    url = next(node["http_url"] for node in nodes if (node["role"], node["site"]) == ("store", site))
     request = urllib.request.Request(
         f"{url}/v1/tables/shipments/rows{path}", body and json.dumps(body).encode(),
         {"Authorization": "Bearer " + (directory / "app.token").read_text()}, method=method)
@@ -68,22 +72,48 @@ def scan_rows(shape):
         yield from page["rows"]
 
 
-def run_half_of_backfill():
+def import_addresses():
     rows = ({"id": f"k{index:03}", "address": ADDRESSES[index % 3].format(index + 1)}
             for index in range(ROW_COUNT))
     run_command("import", "-", stdin="\n".join(map(json.dumps, rows)))
-    # A second attempt of release 0.1.0 raised no version, so replaying it must not either.
-    run_command("migrate", "start", PLAN.name)
-    run_command("migrate", "rollback")
-    run_command("migrate", "start", PLAN.name)
-    run_command("migrate", "advance")
-    write_new_shape_rows(["a-before", "z-before"])
+
+
+def pause_in_backfill():
     run_command("migrate", "throttle", "10")
     run_command("migrate", "advance")
     # Replicas checkpoint their cursors every 5 s.
     while get_status()["work"]["backfill"]["completed_count"] < ROW_COUNT // 2:
         time.sleep(0.2)
     run_command("migrate", "pause")
+
+
+def run_move_to_phase():
+    global has_cut_over
+    phase = RELEASE.removeprefix("0.4.0-")
+    import_addresses()
+    run_command("migrate", "start", PLAN.name)
+    if phase != "expand":
+        run_command("migrate", "advance")
+        write_new_shape_rows(["a-before", "z-before"])
+    if phase == "backfill":
+        pause_in_backfill()
+    elif phase not in ("expand", "dual-shape"):
+        run_command("migrate", "advance", "--force", "--to", phase)
+        has_cut_over = phase != "read-flip"
+    if phase == "site-cutover":
+        run_command("migrate", "disable-old-shape", "--force")
+    archive.writestr("rows-v2.json", json.dumps(list(scan_rows("v2"))))
+
+
+def run_half_of_backfill():
+    import_addresses()
+    # A second attempt of release 0.1.0 raised no version, so replaying it must not either.
+    run_command("migrate", "start", PLAN.name)
+    run_command("migrate", "rollback")
+    run_command("migrate", "start", PLAN.name)
+    run_command("migrate", "advance")
+    write_new_shape_rows(["a-before", "z-before"])
+    pause_in_backfill()
     write_new_shape_rows(["a-during", "z-during"])
     assert get_status()["work"]["backfill"]["completed_count"] < ROW_COUNT * 0.8
     for shape_name in ("v1", "v2"):
@@ -169,7 +199,7 @@ with tempfile.TemporaryDirectory() as parent, zipfile.ZipFile(
         {"0.1.0": run_half_of_backfill, "0.1.0-mixed": mix_files,
          "0.2.0-mixed": run_later_release_on_mixed_files,
          "0.2.0": roll_back_failing_amendment,
-         "0.3.0": contract_one_of_two_migrations}[RELEASE]()
+         "0.3.0": contract_one_of_two_migrations}.get(RELEASE, run_move_to_phase)()
     finally:
         run_command("cluster", "stop")
     config = json.loads((directory / "cluster.json").read_text())

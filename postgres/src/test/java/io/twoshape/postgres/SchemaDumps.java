@@ -12,6 +12,16 @@ final class SchemaDumps {
 
   /** Returns pg_dump's statements for everything but schema twoshape, each with sorted lines. */
   static List<String> dumpSchema(DrivenShard shard, Site site) throws InterruptedException {
+    return dumpStatements(shard, site, "--exclude-schema=twoshape");
+  }
+
+  /** As above, with schema twoshape. */
+  static List<String> dumpStatements(DrivenShard shard, Site site) throws InterruptedException {
+    return dumpStatements(shard, site, "--exclude-schema=pg_catalog");
+  }
+
+  private static List<String> dumpStatements(DrivenShard shard, Site site, String selection)
+      throws InterruptedException {
     String dump =
         PostgresPrograms.runClient(
             shard.shard.getUrl(site),
@@ -19,7 +29,7 @@ final class SchemaDumps {
             Duration.ofMinutes(1),
             "pg_dump",
             "--schema-only",
-            "--exclude-schema=twoshape");
+            selection);
     List<String> statements = new ArrayList<>();
     for (String statement : dump.replaceAll("(?m)^(--|\\\\).*\n", "").split(";\n", -1)) {
       statements.add(

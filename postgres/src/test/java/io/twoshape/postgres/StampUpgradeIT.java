@@ -147,6 +147,26 @@ final class StampUpgradeIT extends ShapeFixture {
         .containsExactly("(5400,0)", "(1750,)", "(3500,0)", "(4500,0)");
   }
 
+  /** The current epoch then has no table that needs the column, but the stream still carries it. */
+  @Test
+  void standbyThatMissesTheUpgradeAndTheDiscardCatchesUp() throws Exception {
+    restoreMove();
+    MoveFixture move = new MoveFixture(shard);
+    move.runWithoutDatabase(
+        Site.B,
+        () -> {
+          shard.startNextTerm();
+          awaitCondition(HAS_STAMP);
+          oldApp.execute("INSERT INTO t (id, weight) VALUES (3, 3)");
+          while (shard.getEpoch().phase() != Phase.BASELINE) {
+            shard.applyTransition(new Transition.Rollback(true, true));
+          }
+          shard.applyTransition(new Transition.Discard(null));
+        });
+    shard.awaitEpoch(Site.B);
+    move.assertSitesAreEqual();
+  }
+
   /** Returns a session whose transaction keeps the driver from getting the table's lock. */
   private SqlSession startTermBehindReader(Site site) {
     SqlSession reader = shard.connect(site, "admin", "public");

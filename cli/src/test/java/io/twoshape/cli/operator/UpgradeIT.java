@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens clusters that earlier releases stopped. create_fixture.py describes them. */
@@ -87,6 +88,35 @@ class UpgradeIT {
       cluster.runCommand(0, "migrate advance --to contract --force");
       cluster.waitUntil(status -> status.migration().finished());
       assertThat(scanRows(cluster.createAppCaller(Site.B), "v2")).isEqualTo(amendedV2);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Phase.class, names = "BASELINE", mode = EnumSource.Mode.EXCLUDE)
+  void moveOfTheLastReleaseFinishesWithEveryRow(Phase phase) throws IOException {
+    extractArchive("0.4.0-" + phase);
+    Map<String, JsonNode> released = readReleasedRows("v2");
+    assertThat(released).hasSize(phase == Phase.EXPAND ? 240 : 242);
+    LocalCluster.attach(directory).readdress(false);
+
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      assertThat(cluster.getStatus().phase()).isEqualTo(phase);
+      Site primary = phase.compareTo(Phase.SITE_CUTOVER) < 0 ? Site.A : Site.B;
+      assertThat(scanRows(cluster.createAppCaller(primary), "v2")).isEqualTo(released);
+
+      if (phase == Phase.BACKFILL) {
+        cluster.runCommand(0, "migrate throttle 0");
+        cluster.runCommand(0, "migrate resume");
+      } else if (phase == Phase.SITE_CUTOVER) {
+        cluster.runCommand(0, "migrate enable-old-shape");
+        cluster.runCommand(0, "migrate rollback --force");
+        assertThat(scanRows(cluster.createAppCaller(Site.A), "v2")).isEqualTo(released);
+      }
+      if (phase != Phase.CONTRACT) {
+        cluster.runCommand(0, "migrate advance --to contract --force");
+      }
+      cluster.waitUntil(status -> status.migration().finished());
+      assertThat(scanRows(cluster.createAppCaller(Site.B), "v2")).isEqualTo(released);
     }
   }
 
