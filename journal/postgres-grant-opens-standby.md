@@ -16,4 +16,14 @@
 But `pg_dumpall` and `vacuumdb --all` then failed on that whole server, and a connection option bypassed it. Losing a server's backups in every move is worse than this bug.
 A login trigger and `pg_hba.conf` need a superuser, and no event trigger fires for a grant on a database.
 
-**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Further attempts,** in plain SQL on version 18.6, each followed by a grant to the application:
+
+| Second fence | Result |
+| --- | --- |
+| A database default of 1 ms for `statement_timeout`, `transaction_timeout` or `idle_session_timeout` | 96, 99 and 100 of 100 reads succeeded |
+| The driver's role owns the standby | It stopped the former owner's grant, but not a superuser's |
+| An open transaction holds the database's catalog row | The grant waited, but so did the creation of a slot. It also ends with its control node |
+| `CONNECTION LIMIT 0`, while the driver connects as a WAL sender | The application was refused, and the driver's query and `pg_dump` ran. But a WAL sender refuses the extended protocol |
+
+The last one is a true fence, so this is no limit of PostgreSQL. It was not built: each of a shard's 15 sessions would need a WAL sender, against a default of 10 per server, and every driver statement the simple protocol.
+It would also lock out each operator who is no superuser, as on every managed service.

@@ -8,6 +8,13 @@
 
 **Failed attempts,** on version 18. With `passfile` it answered `Non-superusers must provide a password in the connection string`, and `password_required = false` is for superusers only.
 
-**Test.** `MoveKnownIssuesIT.noSubscriptionStoresAPassword` is expected to fail.
+**Further attempts,** in plain SQL on version 18.6:
 
-**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+| Attempt | Result |
+| --- | --- |
+| The driver creates a role for the stream, with a generated password that detach invalidates | `permission denied to create role`. With `CREATEROLE` it worked, and that role, without any grant, read a table's rows from a slot of its own |
+| `scram_client_key` and `scram_server_key` beside a dummy password | PostgreSQL accepted the subscription. But those keys alone log in as the driver's role |
+
+A separate role would protect the tables from writes, and make old backups harmless. It was not built, because it cannot be the default: it needs `CREATEROLE` and a line in `pg_hba.conf`, and each seal would have to spare it.
+
+**Test.** `MoveKnownIssuesIT.noSubscriptionStoresTheDriversPassword` is expected to fail.
