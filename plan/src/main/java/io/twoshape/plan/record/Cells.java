@@ -1,5 +1,6 @@
 package io.twoshape.plan.record;
 
+import java.util.function.Supplier;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * An absent column has no cell. {@code attempt} names the migration attempt that converted the
  * record, or is 0. {@code derived} marks a value that a translation produced. The cell with id 0,
  * if any, holds the varint ids of columns without a value that count as written by a client. If it
- * lists a column with a value, whose translation failed, 0 and that write's attempt follow. Only
+ * lists a column with a value, whose translation failed, 0 and that write's attempt follow. In an
+ * unconverted record, 0 and the attempt of the last write precede those two. Only
  * format 2 has {@code kept}, the length and bytes of a list of {@link KeptValues}.
  */
 final class Cells {
@@ -54,6 +56,7 @@ final class Cells {
   private long version;
   private long attempt;
   private long failedAttempt;
+  private long writeAttempt;
   private boolean hasRetiredCells;
   private List<KeptValues> keptValues = List.of();
 
@@ -83,6 +86,7 @@ final class Cells {
     Arrays.fill(offsets, 0, offsetCount, 0);
     hasRetiredCells = false;
     failedAttempt = 0;
+    writeAttempt = 0;
     tombstoneSlots.clear();
     buffer.clear();
     buffer.writeRaw(array, offset, length);
@@ -152,6 +156,7 @@ final class Cells {
       int columnId = columnIds.readVarInt();
       int slot = index.findSlot(columnId);
       if (columnId == TOMBSTONES_ID) {
+        writeAttempt = failedAttempt;
         failedAttempt = columnIds.readVarLong();
       } else if (slot < 0) {
         hasRetiredCells = true;
@@ -181,6 +186,43 @@ final class Cells {
 
   void setFailedAttempt(long number) {
     failedAttempt = number;
+  }
+
+  /** Returns the attempt of the last write, or 0 if that has converted the record. */
+  long getWriteAttempt() {
+    return writeAttempt;
+  }
+
+  void setWriteAttempt(long number) {
+    writeAttempt = number;
+  }
+
+  /** Runs {@code change}, and keeps each null or absent cell as it is unless that gives it a value. */
+  <T extends @Nullable Object> T callKeepingNulls(Supplier<T> change) {
+    BitSet nullSlots = new BitSet();
+    BitSet absentSlots = new BitSet();
+    for (int slot = 0; slot < index.getSlotCount(); slot++) {
+      nullSlots.set(slot, isPresent(slot) && !hasValue(slot));
+      absentSlots.set(slot, !isPresent(slot));
+    }
+    T result = change.get();
+    nullSlots.stream().filter(slot -> !isPresent(slot)).forEach(slot -> setPresent(slot, true));
+    absentSlots.stream()
+        .filter(slot -> isPresent(slot) && !hasValue(slot))
+        .forEach(slot -> setPresent(slot, false));
+    return result;
+  }
+
+  /** Makes a cell without a value null or absent, and keeps the result of {@link #isWritten}. */
+  private void setPresent(int slot, boolean present) {
+    boolean written = isWritten(slot);
+    boolean hasTombstone = hasTombstone(slot);
+    if (present) {
+      set(slot, null, !written);
+    } else {
+      remove(slot);
+    }
+    setTombstone(slot, hasTombstone || (written && !present));
   }
 
   List<KeptValues> getKeptValues() {
@@ -323,7 +365,8 @@ final class Cells {
       KeptValues.LIST_CODEC.write(encoded, keptValues);
       output.writeBytes(encoded.toByteArray());
     }
-    if (hasTombstone()) {
+    writeAttempt = newAttempt == 0 ? writeAttempt : 0;
+    if (hasTombstone() || writeAttempt != 0) {
       encodeTombstones();
     }
     // Cells that are adjacent in the buffer are copied as one run.
@@ -345,9 +388,14 @@ final class Cells {
   private void encodeTombstones() {
     ByteWriter columnIds = new ByteWriter(8);
     tombstoneSlots.stream().forEach(slot -> columnIds.writeVarLong(index.getColumn(slot).id()));
-    if (failedAttempt != 0 && tombstoneSlots.stream().anyMatch(this::hasValue)) {
+    boolean hasFailure = failedAttempt != 0 && tombstoneSlots.stream().anyMatch(this::hasValue);
+    if (writeAttempt != 0) {
       columnIds.writeVarLong(TOMBSTONES_ID);
-      columnIds.writeVarLong(failedAttempt);
+      columnIds.writeVarLong(writeAttempt);
+    }
+    if (hasFailure || writeAttempt != 0) {
+      columnIds.writeVarLong(TOMBSTONES_ID);
+      columnIds.writeVarLong(hasFailure ? failedAttempt : 0);
     }
     output.writeVarLong(TOMBSTONES_ID);
     CellCodec.writeContent(output, ByteSlice.of(columnIds.toByteArray()));

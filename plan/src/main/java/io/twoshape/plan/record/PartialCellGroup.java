@@ -107,8 +107,17 @@ final class PartialCellGroup extends CellGroup {
       return false;
     }
     Change change = new Change(findWrittenSlots(cells), new BitSet());
+    // A target that an earlier call has derived can make an expression run on nulls, and fail.
+    @Nullable Object[] writtenTargets = readValues(cells, targetSlots);
+    Arrays.setAll(
+        writtenTargets, i -> change.writtenSlots().get(targetSlots[i]) ? writtenTargets[i] : null);
+    return tryStoreDerivedValues(cells, readValues(cells, targetSlots), change)
+        || tryStoreDerivedValues(cells, writtenTargets, change);
+  }
+
+  private boolean tryStoreDerivedValues(Cells cells, @Nullable Object[] targets, Change change) {
     try {
-      Values values = deriveUnwrittenValues(cells, change);
+      Values values = deriveUnwrittenValues(cells, targets, change);
       storeValues(cells, sourceSlots, values.sources(), change);
       storeValues(cells, targetSlots, values.targets(), change);
       return true;
@@ -142,8 +151,11 @@ final class PartialCellGroup extends CellGroup {
    * derived it.
    */
   private Values deriveUnwrittenValues(Cells cells, Change change) {
-    @Nullable Object[] sources =
-        deriveValues(cells, Direction.DOWN, readValues(cells, targetSlots), change);
+    return deriveUnwrittenValues(cells, readValues(cells, targetSlots), change);
+  }
+
+  private Values deriveUnwrittenValues(Cells cells, @Nullable Object[] targets, Change change) {
+    @Nullable Object[] sources = deriveValues(cells, Direction.DOWN, targets, change);
     return new Values(sources, deriveValues(cells, Direction.UP, sources, change));
   }
 

@@ -1,5 +1,6 @@
 package io.twoshape.plan.record;
 
+import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
@@ -153,7 +154,7 @@ public final class TableMapper implements RecordMapper {
     RefusalException failure =
         isConverted(cells)
             ? null
-            : converter.refreshOutputs(cells, inSource ? Direction.DOWN : Direction.UP);
+            : deriveAgain(cells, () -> converter.refreshOutputs(cells, inSource ? Direction.DOWN : Direction.UP));
     if (failure != null) {
       throw failure;
     }
@@ -305,6 +306,7 @@ public final class TableMapper implements RecordMapper {
     if (limitsTarget) {
       requireRowLimit(cells, target, shape);
     }
+    cells.setWriteAttempt(converted ? 0 : attempt);
     return requireBoundedSize(cells.encode(version, converted ? attempt : 0)).toByteArray();
   }
 
@@ -411,7 +413,12 @@ public final class TableMapper implements RecordMapper {
   }
 
   private Map<CellGroup, Failure> tryConvertCells(Cells cells) {
-    return isConverted(cells) ? Map.of() : converter.convertCells(cells);
+    return isConverted(cells) ? Map.of() : deriveAgain(cells, () -> converter.convertCells(cells));
+  }
+
+  /** A write of this attempt has derived each group that can be, and may have added or omitted nulls. */
+  private <T extends @Nullable Object> T deriveAgain(Cells cells, Supplier<T> derivation) {
+    return cells.getWriteAttempt() == attempt ? cells.callKeepingNulls(derivation) : derivation.get();
   }
 
   private Cells loadCells(byte @Nullable [] record) {
@@ -425,8 +432,9 @@ public final class TableMapper implements RecordMapper {
     Cells cells = Cells.load(index, record);
     if (!isConverted(cells)) {
       // If no known plan translates a value, the stored one is all that the source shape has had.
-      var _ = converter.refreshOutputs(cells, Direction.DOWN);
+      var _ = deriveAgain(cells, () -> converter.refreshOutputs(cells, Direction.DOWN));
     }
+    cells.setWriteAttempt(0);
     groups.forEach(group -> group.clearSourceTombstones(cells));
     return cells.encode(cells.getVersion(), cells.getAttempt()).toByteArray();
   }
