@@ -21,6 +21,7 @@ import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.orchestrator.promotion.ControlCopy;
 import io.twoshape.orchestrator.promotion.PromotionRequest;
 import io.twoshape.raft.GroupStatus;
+import io.twoshape.raft.Incarnations;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.raft.RaftHost;
@@ -59,8 +60,15 @@ public final class ControlNode {
   /** The last entry of a replica, which may be uncommitted, and the epoch after it. */
   public record LogEnd(LogPosition position, Epoch epoch) {}
 
-  /** {@code newestEpoch} is the latest one in that log or in a shard of the surviving site. */
-  public record RecoveryRequest(LogPosition expectedEnd, Epoch newestEpoch) {}
+  /**
+   * {@code newestEpoch} is the latest one in that log or in a shard of the surviving site. {@code
+   * databaseTerm} is the highest that an external database has accepted, or 0.
+   */
+  public record RecoveryRequest(LogPosition expectedEnd, Epoch newestEpoch, long databaseTerm) {
+    public RecoveryRequest(LogPosition expectedEnd, Epoch newestEpoch) {
+      this(expectedEnd, newestEpoch, 0);
+    }
+  }
 
   private record RunningInspection(Command command, List<Consumer<PlanInspection>> actions) {}
 
@@ -247,7 +255,9 @@ public final class ControlNode {
         state -> {
           // A leader has every committed entry, unless a restore has discarded the later epoch.
           Optional<String> refusal =
-              orchestrator != null && request.newestEpoch().number() > state.getEpoch().number()
+              orchestrator != null
+                      && (request.newestEpoch().number() > state.getEpoch().number()
+                          || request.databaseTerm() > group.getTerm())
                   ? Optional.empty()
                   : findRecoveryRefusal(request.expectedEnd(), false);
           if (refusal.isEmpty()) {
@@ -256,7 +266,7 @@ public final class ControlNode {
                     state.getEpoch().number(),
                     RecoveryPlanner.planChanges(
                         state, request.newestEpoch(), loop.currentTimeMillis())),
-                0);
+                Incarnations.computeIncarnation(request.databaseTerm()) + 1);
           }
           onResult.accept(refusal);
         });

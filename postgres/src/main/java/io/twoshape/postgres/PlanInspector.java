@@ -463,7 +463,8 @@ final class PlanInspector {
         new Shape(shapeName, List.copyOf(columns)),
         null,
         known == null ? List.of() : known.retiredShapes(),
-        columns.size() + 1);
+        columns.size() + 1,
+        known == null ? 0 : known.shapeAttempt());
   }
 
   private static List<String> listAddedDefaults(Plan plan) {

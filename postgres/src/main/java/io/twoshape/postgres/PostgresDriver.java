@@ -278,7 +278,11 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
 
   @Override
   public List<Gate> listGates(GateQuery query) {
-    return new ShardGates(reports).listGates(query);
+    return controllers.stream()
+        .flatMap(controller -> controller.findLogConflict().stream())
+        .findFirst()
+        .map(conflict -> List.of(new Gate("control-log", false, conflict)))
+        .orElseGet(() -> new ShardGates(reports).listGates(query));
   }
 
   /** Makes the step's gates wait for inspections that begin now. */

@@ -154,7 +154,8 @@ public final class PostgresProvider implements DriverProvider {
                       session.queryLong(
                           "SELECT greatest(max(number), ?) FROM twoshape.epochs", row.epoch()),
                       row.serving(),
-                      EpochRecord.readEpoch(session)));
+                      EpochRecord.readEpoch(session),
+                      row.term()));
     } catch (DatabaseException _) {
       return Optional.empty();
     }

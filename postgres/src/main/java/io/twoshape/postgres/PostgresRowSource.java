@@ -6,6 +6,8 @@ import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
+import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.catalog.EpochRecord;
 import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.shape.PlanDryRun;
@@ -92,6 +94,16 @@ record PostgresRowSource(List<Shard> shards, Epoch epoch) implements RowSource {
 
   /** A database keeps both shapes while a committed contract waits for a row's correction. */
   private static Optional<ShapeLayout> findLayout(SqlSession session, Table table) {
+    // A restored database can still have the plan of a migration that has ended.
+    Table recorded =
+        DriverSchema.isCreated(session)
+            ? EpochRecord.readEpoch(session).findTable(table.name())
+            : null;
+    if (recorded != null
+        && recorded.hasTwoReadableShapes()
+        && recorded.retiredShapes().size() < table.retiredShapes().size()) {
+      return ShapeLayout.findInstalled(session, recorded);
+    }
     if (table.hasTwoReadableShapes()) {
       return Optional.of(ShapeLayout.read(session, table));
     }

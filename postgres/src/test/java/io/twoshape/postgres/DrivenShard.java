@@ -47,6 +47,9 @@ final class DrivenShard implements AutoCloseable {
   /** Takes effect with the next term. */
   volatile Duration drainTimeout = DRAIN_TIMEOUT;
 
+  /** Only the orchestrator has the gate lossless, and to skip it is to pass --accept-loss. */
+  boolean acceptsLoss = true;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final int SEAL_COUNT_MAX = 5;
   private static final Logger LOG = LoggerFactory.getLogger(DrivenShard.class);
@@ -309,7 +312,12 @@ final class DrivenShard implements AutoCloseable {
 
   /** Commits an epoch, and does not wait for the databases. */
   void commitTransition(Transition transition) {
-    commitEpoch(Transitions.applyTransition(epoch, transition));
+    commitEpoch(
+        Transitions.applyTransition(
+            epoch,
+            transition instanceof Transition.Advance advance && acceptsLoss
+                ? new Transition.Advance(advance.movesSite(), true)
+                : transition));
   }
 
   void commitEpoch(Epoch next) {

@@ -1,6 +1,5 @@
 package io.twoshape.plan.record;
 
-import java.util.function.Supplier;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
@@ -11,6 +10,7 @@ import io.twoshape.plan.spi.TextFields;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * record, or is 0. {@code derived} marks a value that a translation produced. The cell with id 0,
  * if any, holds the varint ids of columns without a value that count as written by a client. If it
  * lists a column with a value, whose translation failed, 0 and that write's attempt follow. In an
- * unconverted record, 0 and the attempt of the last write precede those two. Only
- * format 2 has {@code kept}, the length and bytes of a list of {@link KeptValues}.
+ * unconverted record, 0 and the attempt of the last write precede those two. Only format 2 has
+ * {@code kept}, the length and bytes of a list of {@link KeptValues}.
  */
 final class Cells {
   /** The id of the key column, which has no cell of its own. */
@@ -197,7 +197,9 @@ final class Cells {
     writeAttempt = number;
   }
 
-  /** Runs {@code change}, and keeps each null or absent cell as it is unless that gives it a value. */
+  /**
+   * Runs {@code change}, and keeps each null or absent cell as it is unless that gives it a value.
+   */
   <T extends @Nullable Object> T callKeepingNulls(Supplier<T> change) {
     BitSet nullSlots = new BitSet();
     BitSet absentSlots = new BitSet();

@@ -1,6 +1,5 @@
 package io.twoshape.plan.record;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
@@ -25,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +154,9 @@ public final class TableMapper implements RecordMapper {
     RefusalException failure =
         isConverted(cells)
             ? null
-            : deriveAgain(cells, () -> converter.refreshOutputs(cells, inSource ? Direction.DOWN : Direction.UP));
+            : deriveAgain(
+                cells,
+                () -> converter.refreshOutputs(cells, inSource ? Direction.DOWN : Direction.UP));
     if (failure != null) {
       throw failure;
     }
@@ -416,9 +418,14 @@ public final class TableMapper implements RecordMapper {
     return isConverted(cells) ? Map.of() : deriveAgain(cells, () -> converter.convertCells(cells));
   }
 
-  /** A write of this attempt has derived each group that can be, and may have added or omitted nulls. */
+  /**
+   * A write of this attempt has derived each group that can be, and may have added or omitted
+   * nulls.
+   */
   private <T extends @Nullable Object> T deriveAgain(Cells cells, Supplier<T> derivation) {
-    return cells.getWriteAttempt() == attempt ? cells.callKeepingNulls(derivation) : derivation.get();
+    return cells.getWriteAttempt() == attempt
+        ? cells.callKeepingNulls(derivation)
+        : derivation.get();
   }
 
   private Cells loadCells(byte @Nullable [] record) {

@@ -16,8 +16,10 @@ import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
+import io.twoshape.postgres.work.PendingEpoch;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +43,6 @@ public final class EpochInstaller extends Reconciler {
   /** The waits for both tiers must fit the session's timeout. */
   private static final long ROUTER_TIMEOUT_MILLIS_MAX = 2000;
 
-  /** Each step waits for the previous epoch, except one rollback or abort. */
-  private static final int EPOCH_GAP_MAX = 2;
-
   /** The last epoch that the database has durably, and the request that this answers. */
   public record Report(long epoch, long refreshId, Duration roundTrip) {}
 
@@ -62,6 +61,12 @@ public final class EpochInstaller extends Reconciler {
   private long attemptedSealEpoch;
   private boolean termStarted;
   private boolean retired;
+
+  /** After a lost connection, the URL may lead to a restored database. */
+  private boolean hasReconnected;
+
+  private volatile @Nullable PendingEpoch pending;
+  private volatile String logConflict = "";
   private volatile boolean isFenced;
   private Epoch installed = Epoch.INITIAL;
 
@@ -103,6 +108,16 @@ public final class EpochInstaller extends Reconciler {
         : Optional.empty();
   }
 
+  /** Returns the epoch that this primary has last tried and failed to install. */
+  Optional<PendingEpoch> findPendingEpoch() {
+    return Optional.ofNullable(pending).filter(_ -> findProblem().isPresent());
+  }
+
+  /** Says that this database has an epoch or a term that the control log lacks. */
+  Optional<String> findLogConflict() {
+    return Optional.of(logConflict).filter(text -> !text.isEmpty());
+  }
+
   /** Returns the time since the database's last answer, or since the term began. */
   Duration getSilence() {
     return Duration.ofNanos(System.nanoTime() - answerNanos);
@@ -111,6 +126,7 @@ public final class EpochInstaller extends Reconciler {
   @Override
   protected void onFailure(DatabaseException error) {
     isFenced = false;
+    hasReconnected |= error.hasEndedSession();
     if (error.getSqlState().startsWith(CONNECTION_EXCEPTION_CLASS)) {
       onConnectionLoss.run();
     } else if (error.getSqlState().equals(SEAL_REFUSED)) {
@@ -124,6 +140,10 @@ public final class EpochInstaller extends Reconciler {
   protected Duration runStep(Orders orders) {
     Epoch epoch = orders.epoch();
     boolean primary = epoch.primarySite() == site;
+    if (!primary) {
+      pending = null;
+      logConflict = "";
+    }
     if (!primary && !epoch.replicating()) {
       retireStandby(epoch);
       return isFenced ? FENCED_POLL_INTERVAL : POLL_INTERVAL;
@@ -133,6 +153,7 @@ public final class EpochInstaller extends Reconciler {
     // Inside a write pause, each round trip counts.
     boolean inCutover =
         termStarted
+            && !hasReconnected
             && (epoch.number() == installed.number() + 1
                 ? epoch.sealed() || installed.sealed()
                 : epoch.number() == installed.number() + 2
@@ -154,7 +175,13 @@ public final class EpochInstaller extends Reconciler {
       getSession(site).execute("SELECT twoshape.notify_routers('handover', ?)", epoch.number());
     }
     if (primary) {
-      viewFence.installEpoch(getSession(site), epoch, () -> installAtPrimary(epoch, inCutover));
+      PendingEpoch next = inCutover ? null : Objects.requireNonNull(pending);
+      Epoch step = next == null ? epoch : next.epoch();
+      viewFence.installEpoch(getSession(site), step, () -> installAtPrimary(step, next, epoch));
+      pending = null;
+      if (step.number() < epoch.number()) {
+        return Duration.ZERO;
+      }
     } else if (!getSession(site)
         .queryBoolean(
             "SELECT twoshape.confirm_epoch(?, ?, ?)",
@@ -189,23 +216,29 @@ public final class EpochInstaller extends Reconciler {
     }
     Optional<DriverSchema.ControlRow> control =
         promotionGuard.checkDatabase(site, session, readUpgradedControlRow(session), epoch);
+    boolean primary = epoch.primarySite() == site;
     // The first migration is the first change to the database.
     long storedEpoch = control.map(DriverSchema.ControlRow::epoch).orElse(1L);
     if (epoch.tables().isEmpty()) {
       installed = epoch;
-    } else if (storedEpoch < installed.number()) {
+    } else if (storedEpoch < installed.number()
+        || (hasReconnected
+            && primary
+            && control.isPresent()
+            && !EpochReplay.hasEpoch(session, installed.number()))) {
       installed = Epoch.INITIAL;
     }
+    hasReconnected = false;
     publishReport(orders, startNanos);
-    boolean primary = epoch.primarySite() == site;
     // A failover that has lost commits stops the steps below, but not the applications.
     if (primary && control.isPresent() && epoch.replicating() && !epoch.sealed()) {
       session.execute("SELECT twoshape.confirm_timeline(?)", epoch.primarySince());
     }
-    if (primary && epoch.number() - storedEpoch > EPOCH_GAP_MAX) {
-      throw new DatabaseException(
-          "the database is at epoch %s of %s, so it is an old copy or has lost commits in a failover"
-              .formatted(storedEpoch, epoch.number()));
+    if (primary) {
+      logConflict = control.map(row -> describeLogConflict(row, epoch)).orElse("");
+      if (!logConflict.isEmpty()) {
+        throw new DatabaseException(logConflict);
+      }
     }
     if (control.isEmpty()) {
       if (!primary || epoch.tables().isEmpty()) {
@@ -215,12 +248,43 @@ public final class EpochInstaller extends Reconciler {
       session.execute(
           DriverSchema.formatCreation(
               term.shard().formatIdentity(site), term.term(), storedEpoch, true));
-    } else if (control.get().term() != term.term()) {
+    }
+    if (primary && installed.number() != epoch.number()) {
+      prepareNextEpoch(session, epoch);
+    }
+    if (control.isPresent() && control.get().term() != term.term()) {
       term.terminateEarlierSessions(session);
-      session.execute("SELECT twoshape.check_command(?, ?)", term.term(), storedEpoch);
+      session.execute("SELECT twoshape.check_command(?, epoch) FROM twoshape.control", term.term());
     }
     termStarted = true;
     return true;
+  }
+
+  private void prepareNextEpoch(SqlSession session, Epoch epoch) {
+    try {
+      pending = EpochReplay.prepareNextEpoch(session, term.term(), epoch);
+    } catch (DatabaseException e) {
+      pending = null;
+      throw e;
+    }
+  }
+
+  private String describeLogConflict(DriverSchema.ControlRow control, Epoch epoch) {
+    if (control.epoch() > epoch.number() && epoch.equals(term.orders().get().epoch())) {
+      return EpochReplay.describeRestoredLog(
+          "the database has epoch %s, and the control log ends at epoch %s"
+              .formatted(control.epoch(), epoch.number()),
+          site,
+          control.serving());
+    }
+    // A term that has been accepted once is superseded by an ordinary election.
+    return control.term() > term.term() && !termStarted
+        ? EpochReplay.describeRestoredLog(
+            "a command of term %s is stale, because the database has term %s"
+                .formatted(term.term(), control.term()),
+            site,
+            control.serving())
+        : "";
   }
 
   private Optional<DriverSchema.ControlRow> readUpgradedControlRow(SqlSession session) {
@@ -235,28 +299,40 @@ public final class EpochInstaller extends Reconciler {
    * A database that was emptied for pg_restore must stay empty. That creates schemas before tables.
    */
   private void requireFirstMigration(Orders orders) {
-    if (termStarted || orders.epoch().phase().compareTo(Phase.EXPAND) > 0) {
+    if (termStarted
+        || orders.epoch().number() > 1 + EpochReplay.EPOCH_GAP_MAX
+        || orders.epoch().phase().compareTo(Phase.EXPAND) > 0) {
       throw new DatabaseException(
           "the database has lost schema twoshape; restore it from a dump that includes that schema");
     }
     var _ = ShapeLayout.readAll(getSession(site), orders.listMigratingTables());
   }
 
-  private void installAtPrimary(Epoch epoch, boolean inCutover) {
+  /** {@code next} is null inside a cutover, whose epochs change no table. */
+  private void installAtPrimary(Epoch epoch, @Nullable PendingEpoch next, Epoch current) {
     SqlSession session = getSession(site);
     if (epoch.sealed()) {
       session.execute(
           "CALL twoshape.seal_database(?, ?, ?)", term.term(), epoch.number(), routerTimeoutMillis);
       return;
     }
-    ShapeScripts.Script script =
-        inCutover ? ShapeScripts.Script.EMPTY : ShapeScripts.planEpoch(session, epoch);
+    ShapeScripts.Script script = ShapeScripts.Script.EMPTY;
+    String checks = "";
+    if (next != null) {
+      StepChecks.requireNoDependents(session, next);
+      script = ShapeScripts.planEpoch(session, epoch);
+      checks =
+          StepChecks.formatChecks(next)
+              + (next.isReplay() && epoch.equals(current) ? EpochReplay.END_REPLAY : "");
+    }
     session.execute(
         "SELECT twoshape.install_epoch(?, ?, ?, ?, ?); " + EpochRecord.formatUpdate(epoch),
         term.term(),
         epoch.number(),
         epoch.primarySince(),
-        script.formatPreparation(),
+        new ShapeScripts.Script(
+                script.preconditions() + checks, script.locks(), script.checks(), "")
+            .formatPreparation(),
         script.changes());
   }
 

@@ -22,7 +22,6 @@ import io.twoshape.postgres.term.Shard;
 import io.twoshape.postgres.term.ShardTerm;
 import io.twoshape.postgres.term.StepScheduler;
 import io.twoshape.postgres.upgrade.ContractUpgrader;
-import io.twoshape.postgres.work.PendingEpoch;
 import io.twoshape.postgres.work.StandbyWarmer;
 import io.twoshape.postgres.work.WorkAssignment;
 import io.twoshape.postgres.work.WorkReport;
@@ -32,6 +31,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -203,6 +203,15 @@ public final class ShardController {
     scheduler.wakeUp();
   }
 
+  /** Says that the primary has an epoch or a term that the control log lacks. */
+  public Optional<String> findLogConflict() {
+    Site site = getEpoch().primarySite();
+    return getSteps(site)
+        .installer()
+        .findLogConflict()
+        .map(text -> term.shard().locateMessage(site, text));
+  }
+
   public ShardReport createReport() {
     Orders current = orders;
     WorkReport work = workReport;
@@ -318,11 +327,11 @@ public final class ShardController {
 
   private Orders getWorkOrders() {
     Orders current = orders;
-    Site primarySite = current.epoch().primarySite();
-    return getSteps(primarySite).installer().findProblem().isPresent()
-        ? PendingEpoch.rewindOrders(
-            current, getInstalledEpoch(primarySite) == current.epoch().number())
-        : current;
+    return getSteps(current.epoch().primarySite())
+        .installer()
+        .findPendingEpoch()
+        .map(pending -> pending.rewindOrders(current))
+        .orElse(current);
   }
 
   private Epoch getEpoch() {

@@ -2,10 +2,12 @@ package io.twoshape.postgres.shape;
 
 import io.twoshape.plan.operation.ObjectDeclaration.ObjectKind;
 import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,12 @@ record Dependent(
                 row.getBoolean(2) ? null : row.getString(1),
                 row.getString(3),
                 ObjectKind.valueOf(row.getString(4)),
-                row.getString(5),
+                // The catalog's functions ignore the snapshot.
+                Optional.ofNullable(row.getString(5))
+                    .orElseThrow(
+                        () ->
+                            DatabaseException.createConflict(
+                                "an index or a constraint was dropped meanwhile")),
                 SqlSession.readTexts(row, 6),
                 row.getString(7),
                 row.getBoolean(8),

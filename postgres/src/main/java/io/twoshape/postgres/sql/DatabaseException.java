@@ -65,6 +65,11 @@ public final class DatabaseException extends RuntimeException {
     return TRANSIENT_SQL_STATE.matcher(sqlState).matches();
   }
 
+  /** Returns whether the connection has failed, or the server has ended or refused the session. */
+  public boolean hasEndedSession() {
+    return sqlState.matches("08...|57P..|3D000");
+  }
+
   /**
    * Returns whether this is a deadlock, or another session has changed or dropped an object while
    * the statement used it. Another attempt can succeed at once.

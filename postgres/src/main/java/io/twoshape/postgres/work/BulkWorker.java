@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class BulkWorker extends Reconciler {
   private static final Duration INSTALLATION_INTERVAL = Duration.ofMillis(50);
 
+  private static final Duration LOSS_RECOUNT_DELAY = Duration.ofSeconds(1);
+
   /** Under a rate limit, a round converts the rows of this fraction of a second. */
   private static final int LIMITED_ROUNDS_PER_SECOND = 4;
 
@@ -89,6 +91,14 @@ final class BulkWorker extends Reconciler {
         "");
   }
 
+  /** The next session may reach a restored database, whose own checkpoint then counts. */
+  @Override
+  protected void onFailure(DatabaseException error) {
+    if (error.hasEndedSession()) {
+      run = null;
+    }
+  }
+
   @Override
   protected Duration runStep(Orders orders) throws InterruptedException {
     Duration delay = runRound(orders);
@@ -129,12 +139,13 @@ final class BulkWorker extends Reconciler {
       rejectedRows.retryRows(session, layouts, term.formatFence(epoch));
     }
     if (control.lossFenceId() != order.lossFenceId()) {
-
+      // The source fence is stricter than the one under which the rows were counted.
       session.execute(
-          "UPDATE twoshape.control SET loss_fence_id = ?; "
+          "UPDATE twoshape.control SET loss_fence_id = ?, is_loss_checked = is_loss_checked AND ?; "
               + term.formatFence(epoch)
               + "SELECT twoshape.run_script(?)",
           order.lossFenceId(),
+          order.lossFenceId() == ShapeScripts.SOURCE_FENCE_ID,
           ShapeScripts.planLossFence(layouts, order.lossFenceId()));
     }
     if (order.paused()) {
@@ -150,6 +161,10 @@ final class BulkWorker extends Reconciler {
     }
     if (order.rewriteId() != rewriteId) {
       if (Transitions.isPurging(epoch)) {
+        // An operator may have set the control row's epoch in a database that lacks its script.
+        if (session.queryLong("SELECT max(number) FROM twoshape.epochs") != epoch.number()) {
+          return INSTALLATION_INTERVAL;
+        }
         runWithoutTimeout(epoch.primarySite(), purger -> purgeState(purger, epoch));
       } else if (order.rewriteId() != 0
           && !layouts.isEmpty()
@@ -175,8 +190,9 @@ final class BulkWorker extends Reconciler {
         && order.lossFenceId() != fencedLoss.fenceId()) {
       countLossRound(orders, new RunKey(order.lossFenceId(), epoch.primarySince(), ""));
     } else if (order.lossFenceId() == ShapeScripts.SOURCE_FENCE_ID
-        && progress.verificationId() == 0) {
-      verifyRoundForContract(orders, new RunKey(order.lossFenceId(), epoch.primarySince(), ""));
+        && (progress.verificationId() == 0 || awaitsLossCount(session))) {
+      return verifyRoundForContract(
+          orders, new RunKey(order.lossFenceId(), epoch.primarySince(), ""));
     } else {
       return IDLE_DELAY;
     }
@@ -289,17 +305,27 @@ final class BulkWorker extends Reconciler {
       long lossyCount = current.getFindings().lossyCount();
       getSession(orders.epoch().primarySite())
           .execute(
-              term.formatFence(orders.epoch()) + "UPDATE twoshape.progress SET lossy_count = ?",
+              "UPDATE twoshape.control SET is_loss_checked = ? AND loss_fence_id = ?; "
+                  + term.formatFence(orders.epoch())
+                  + "UPDATE twoshape.progress SET lossy_count = ?",
+              lossyCount == 0,
+              key.workId(),
               lossyCount);
       fencedLoss = new ShardStatus.Loss(progress.verificationId(), lossyCount, key.workId());
     }
   }
 
+  private boolean awaitsLossCount(SqlSession session) {
+    return layouts.stream().anyMatch(layout -> !layout.table().acceptedLoss())
+        && !session.queryBoolean("SELECT is_loss_checked FROM twoshape.control");
+  }
+
   /**
-   * Once contract has committed, no command can repeat a voided verification. This one stays at a
-   * mismatch until the owner has corrected the row.
+   * Once contract has committed, no command can repeat a voided verification or count of lossy
+   * rows. This one stays at a mismatch, and repeats after a lossy row, until the owner has
+   * corrected the row. Returns the delay before the next round.
    */
-  private void verifyRoundForContract(Orders orders, RunKey key) throws InterruptedException {
+  private Duration verifyRoundForContract(Orders orders, RunKey key) throws InterruptedException {
     VerificationRun current = continueRun(orders, key, false);
     String mismatch = current.getFindings().mismatch();
     if (!mismatch.isEmpty()) {
@@ -312,11 +338,19 @@ final class BulkWorker extends Reconciler {
       // The next such scan has the same key.
       current.getCheckpoint().deleteScan(getSession(orders.epoch().primarySite()));
       run = null;
+      long lossyCount = current.getFindings().lossyCount();
       getSession(orders.epoch().primarySite())
           .execute(
-              term.formatFence(orders.epoch()) + "UPDATE twoshape.progress SET verification_id = ?",
-              key.workId());
+              // After a bypass, the earlier count is void. The operator's word is not.
+              "UPDATE twoshape.control SET is_loss_checked = ? OR (is_loss_checked AND verification_id <> 0) FROM twoshape.progress; "
+                  + term.formatFence(orders.epoch())
+                  + "UPDATE twoshape.progress SET verification_id = ?, lossy_count = ?",
+              lossyCount == 0,
+              key.workId(),
+              lossyCount);
+      return lossyCount == 0 ? Duration.ZERO : LOSS_RECOUNT_DELAY;
     }
+    return Duration.ZERO;
   }
 
   private VerificationRun continueRun(Orders orders, RunKey key, boolean comparesCopy)

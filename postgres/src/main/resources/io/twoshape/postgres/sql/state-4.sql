@@ -207,3 +207,7 @@ CREATE TABLE twoshape.slot_mirrors (
   end_lsn pg_lsn,                            -- where publication twoshape was dropped
   filters_origin boolean                     -- whether the consumer did when it last streamed; NULL if never seen
 );
+
+ALTER TABLE twoshape.control
+  ADD is_replaying boolean NOT NULL DEFAULT false,     -- whether it repeats the steps that a restore has discarded
+  ADD is_loss_checked boolean NOT NULL DEFAULT false;  -- whether a scan behind the current loss fence has found no lossy row

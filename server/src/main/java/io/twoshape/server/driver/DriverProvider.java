@@ -104,9 +104,9 @@ public interface DriverProvider {
   /**
    * The last epoch that an external database holds, and whether it is open to applications. {@code
    * lastInstalled} is the last one that it has served in, or {@link Epoch#INITIAL} if that is
-   * unknown.
+   * unknown. {@code term} is that of its last control leader.
    */
-  record DatabaseEpoch(long number, boolean serving, Epoch lastInstalled) {}
+  record DatabaseEpoch(long number, boolean serving, Epoch lastInstalled, long term) {}
 
   /** Asks the external databases of {@code site}, and omits those that do not answer. It blocks. */
   default List<DatabaseEpoch> readDatabaseEpochs(ClusterConfig config, Site site) {

@@ -104,7 +104,11 @@ public final class ControlRecovery {
     List<NodeEntry> storeNodes = survey.listNodes(lostSite.getOther(), NodeInfo.Role.STORE);
     Set<NodeEntry> leaders =
         survey.queryNodes(controlNodes, "/v1/leader", OperatorApi.Leader.class).keySet();
-    if (!leaders.isEmpty() && storeNodes.isEmpty()) {
+    // The terms are read before the logs, so that an election meanwhile looks like no restore.
+    List<DatabaseEpoch> databases =
+        storeNodes.isEmpty() ? queryDatabases(lostSite.getOther()) : List.of();
+    long databaseTerm = databases.stream().mapToLong(DatabaseEpoch::term).max().orElse(0);
+    if (!leaders.isEmpty() && storeNodes.isEmpty() && databases.isEmpty()) {
       throw createRefusal(HAS_LEADER_REASON);
     }
 
@@ -120,26 +124,27 @@ public final class ControlRecovery {
     LogEnd end = longest.getValue();
     Epoch newest =
         storeNodes.isEmpty()
-            ? findNewestDatabaseEpoch(end.epoch())
+            ? findNewestDatabaseEpoch(end.epoch(), databases)
             // A restored shard may refuse an epoch that its node has only heard of.
             : awaitNewestShardEpoch(
                 end.epoch(),
                 storeNodes,
                 leaders.isEmpty() ? StoreReply::epoch : StoreReply::committedEpoch);
-    if (!leaders.isEmpty() && newest.number() <= end.epoch().number()) {
+    if (!leaders.isEmpty()
+        && newest.number() <= end.epoch().number()
+        && logEnds.values().stream().anyMatch(each -> each.position().term() >= databaseTerm)) {
       throw createRefusal(HAS_LEADER_REASON);
     }
     if (newest.primarySite() == lostSite) {
       throw createFailoverRefusal(newest.number());
     }
-    return Map.entry(longest.getKey(), new RecoveryRequest(end.position(), newest));
+    return Map.entry(longest.getKey(), new RecoveryRequest(end.position(), newest, databaseTerm));
   }
 
   /**
    * A database stores no seal. One that is closed in a still later epoch has become the standby.
    */
-  private Epoch findNewestDatabaseEpoch(Epoch logged) {
-    List<DatabaseEpoch> databases = queryDatabases(lostSite.getOther());
+  private Epoch findNewestDatabaseEpoch(Epoch logged, List<DatabaseEpoch> databases) {
     if (databases.size() < directory.getConfig().shardCount()) {
       throw createRefusal(
           "only %d of the %d databases of site %s answer; start them, and check the password"

@@ -43,6 +43,7 @@ class ControlRecoveryTest {
   private final AtomicReference<Object> controlReply = new AtomicReference<>();
   private final AtomicReference<Object> storeReply = new AtomicReference<>();
   private ControlRecovery recovery;
+  private volatile boolean hasLeader;
 
   @BeforeEach
   void startNodes(@TempDir Path path) throws IOException {
@@ -118,14 +119,23 @@ class ControlRecoveryTest {
     setEpochs(READ_FLIP, READ_FLIP);
     Epoch rollback = createEpoch(6, Phase.BACKFILL);
 
-    database.set(new DatabaseEpoch(6, true, rollback));
+    database.set(new DatabaseEpoch(6, true, rollback, 2));
     assertThat(selectEpoch()).isEqualTo(rollback);
-    database.set(new DatabaseEpoch(6, false, READ_FLIP));
+    database.set(new DatabaseEpoch(6, false, READ_FLIP, 2));
     assertThat(selectEpoch()).isEqualTo(SEAL);
-    database.set(new DatabaseEpoch(7, false, READ_FLIP));
+    database.set(new DatabaseEpoch(7, false, READ_FLIP, 2));
     assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("site b is primary");
-    database.set(new DatabaseEpoch(6, true, Epoch.INITIAL));
+    database.set(new DatabaseEpoch(6, true, Epoch.INITIAL, 2));
     assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 5");
+
+    // A restored control node elects itself.
+    hasLeader = true;
+    database.set(new DatabaseEpoch(5, true, READ_FLIP, 2));
+    assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("has a leader");
+    database.set(new DatabaseEpoch(6, true, rollback, 2));
+    assertThat(selectEpoch()).isEqualTo(rollback);
+    database.set(new DatabaseEpoch(5, true, READ_FLIP, 9));
+    assertThat(recovery.selectLongestLog().getValue().databaseTerm()).isEqualTo(9);
   }
 
   @Test
@@ -155,6 +165,12 @@ class ControlRecoveryTest {
     server.createContext(
         "/",
         exchange -> {
+          if (hasLeader && exchange.getRequestURI().getPath().equals("/v1/leader")) {
+            exchange.sendResponseHeaders(200, 0);
+            Json.MAPPER.writeValue(exchange.getResponseBody(), new OperatorApi.Leader(1));
+            exchange.close();
+            return;
+          }
           boolean answers =
               exchange.getRequestURI().getPath().equals(ControlRecovery.PATH)
                   && reply.get() != null;

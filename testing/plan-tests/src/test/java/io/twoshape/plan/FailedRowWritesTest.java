@@ -1,20 +1,20 @@
 package io.twoshape.plan;
 
-import io.twoshape.core.schema.Migration;
-import java.util.stream.Stream;
-import java.util.Collections;
 import static io.twoshape.plan.StoredRow.parseTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
+import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Migration.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An acknowledged write reads back in its own shape, also if the plan fails on its row. */
@@ -24,7 +24,9 @@ final class FailedRowWritesTest {
       "transform: {columns: [a, b], into: [{name: w, type: integer}, {name: x, type: integer}], up: {w: int(a), x: int(b)}, down: {a: string(w), b: string(x)}}";
   private static final String SINGLE =
       "transform: {columns: [%1$s], into: [{name: %2$s, type: integer}], up: {%2$s: int(%1$s)}, down: {%1$s: string(%2$s)}}";
-  private static final String[] PLAN = {PAIR, SINGLE.formatted("c", "y"), SINGLE.formatted("d", "z")};
+  private static final String[] PLAN = {
+    PAIR, SINGLE.formatted("c", "y"), SINGLE.formatted("d", "z")
+  };
 
   /** Each fails on a value that {@link #PLAN} translates. */
   private static final List<String[]> AMENDMENTS =
@@ -72,7 +74,9 @@ final class FailedRowWritesTest {
         for (int i = 0; i < records.length; i++) {
           histories
               .get(i)
-              .add("plan %s, attempt %s, %s".formatted(planIndex, migration.attempt(), migration.stage()));
+              .add(
+                  "plan %s, attempt %s, %s"
+                      .formatted(planIndex, migration.attempt(), migration.stage()));
           row.setRecord(records[i]);
           for (int count = random.nextInt(4); count > 0; count--) {
             writeRandomRow(row, random, histories.get(i));
