@@ -2,12 +2,10 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,26 +23,26 @@ final class CleanupIT extends ShapeFixture {
   CleanupIT() throws Exception {}
 
   @Test
-  void stragglerThatNamesOrFillsAnOldColumnFailsWhateverItsRole() {
+  void stragglerThatWritesAnOldColumnFailsWhateverItsRole() {
     migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, SAME_NAME_PLAN);
     oldApp.execute("PREPARE read_weight AS SELECT weight FROM t; EXECUTE read_weight");
     shard.advanceTo(Phase.CONTRACT);
-    assertRefused(oldApp, "EXECUTE read_weight", "does not exist");
+    newApp.execute("UPDATE t SET weight = 6000");
+    assertThat(oldApp.queryTexts("EXECUTE read_weight")).containsExactly("6");
     SqlSession admin = shard.connect(Site.A, "admin", "public");
     admin.execute("SET session_replication_role = replica");
     for (SqlSession straggler : List.of(oldApp, owner, admin)) {
       for (String table : List.of("t", "t_low")) {
-        assertRefused(straggler, "SELECT weight FROM " + table, "does not exist");
-        assertRefused(straggler, "UPDATE " + table + " SET weight = 7", "does not exist");
+        assertThat(straggler.queryTexts("SELECT weight FROM " + table)).containsExactly("6");
+        assertRefused(straggler, "UPDATE " + table + " SET weight = 7", CLOSED);
         assertRefused(straggler, "INSERT INTO " + table + " VALUES (2, 7)", CLOSED);
         assertRefused(straggler, "INSERT INTO " + table + " VALUES (2, NULL)", CLOSED);
-        assertRefused(straggler, "UPDATE " + table + " SET twoshape_retired_weight = 7", CLOSED);
       }
     }
     admin.execute("ALTER TABLE t DISABLE TRIGGER ALL");
     assertRefused(admin, "COPY t FROM PROGRAM 'echo 2,7,a' (FORMAT csv)", "missing data");
-    assertRefused(admin, "COPY t FROM PROGRAM 'echo 2,7,a,,' (FORMAT csv)", CLOSED);
-    assertThat(newApp.queryTexts("SELECT id || ' ' || weight FROM t")).containsExactly("1 5000");
+    assertRefused(admin, "COPY t FROM PROGRAM 'echo 2,7,a,,,' (FORMAT csv)", CLOSED);
+    assertThat(newApp.queryTexts("SELECT id || ' ' || weight FROM t")).containsExactly("1 6000");
   }
 
   /** A copy has the value that tells the view's inserts from others. */
@@ -62,7 +60,7 @@ final class CleanupIT extends ShapeFixture {
     for (SqlSession straggler : List.of(oldApp, admin)) {
       straggler.execute(
           """
-          CREATE TEMP TABLE copies AS TABLE t; ALTER TABLE copies RENAME twoshape_retired_weight TO second;
+          CREATE TEMP TABLE copies AS TABLE t; ALTER TABLE copies RENAME weight TO second;
           UPDATE copies SET id = id + 10, second = 7
           """);
       assertRefused(straggler, "INSERT INTO t SELECT * FROM copies WHERE id = 11", CLOSED);
@@ -74,26 +72,37 @@ final class CleanupIT extends ShapeFixture {
   }
 
   @Test
+  void stragglerCannotFillAnOldColumnInARowCopyWhileTriggersAreDisabled() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    newApp.execute("INSERT INTO t (id, grams) VALUES (2, 1000)");
+    oldApp.execute(
+        "CREATE TEMP TABLE copies AS SELECT * FROM t WHERE id = 2; UPDATE copies SET id = 3, weight = 7");
+    assertRefused(oldApp, "INSERT INTO t TABLE copies", CLOSED);
+    owner.execute("ALTER TABLE t DISABLE TRIGGER USER");
+    assertRefused(oldApp, "INSERT INTO t TABLE copies", CLOSED);
+    assertRefused(newApp, "UPDATE t SET grams = 9000", "needs the table's triggers");
+    assertRefused(newApp, "INSERT INTO t (id, grams) VALUES (3, 1)", "needs the table's triggers");
+    newApp.execute("UPDATE t SET note = 'loaded'");
+  }
+
+  @Test
   void stragglerReadsNoOutdatedValueByPosition() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
     String read = "SELECT second FROM t AS positions (first, second)";
     newApp.execute("UPDATE t SET note = 'a', grams = grams");
     assertThat(oldApp.queryTexts(read)).containsExactly("5");
     newApp.execute("UPDATE t SET grams = 7000");
-    assertThat(oldApp.queryTexts(read)).containsOnlyNulls();
+    assertThat(oldApp.queryTexts(read)).containsExactly("7");
     assertThat(newApp.queryTexts("SELECT t::text FROM t")).containsExactly("(1,a,7000)");
   }
 
   @Test
-  @ExpectedFailure("the rows that the straggler's statement has kept")
   void oldNameInASubqueryDoesNotBindToTheOuterQuery() {
     migrateTo(
         Phase.CONTRACT,
-        WEIGHT_TABLE + "; CREATE TABLE limits (weight bigint); INSERT INTO limits VALUES (9)",
+        WEIGHT_TABLE + "; CREATE TABLE limits (weight bigint); INSERT INTO limits VALUES (5), (9)",
         GRAMS_PLAN);
-    var _ =
-        catchThrowable(
-            () -> oldApp.execute("DELETE FROM limits WHERE weight IN (SELECT weight FROM t)"));
+    oldApp.execute("DELETE FROM limits WHERE weight IN (SELECT weight FROM t)");
     assertThat(oldApp.queryTexts("TABLE limits"))
         .as("the rows that the straggler's statement has kept")
         .containsExactly("9");
@@ -108,12 +117,26 @@ final class CleanupIT extends ShapeFixture {
   }
 
   @Test
+  void contractRefusesAStragglerThatUsesItsOwnView() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE + "; CREATE VIEW notes AS SELECT note FROM t",
+        HEADER + "  - rename_column: {from: note, to: remark}");
+    assertRefused(oldApp, "UPDATE notes SET note = 'old'", CLOSED);
+    assertRefused(
+        oldApp,
+        "INSERT INTO t SELECT * FROM json_populate_record(NULL::t, '{\"id\": 2, \"note\": \"old\"}')",
+        CLOSED);
+  }
+
+  @Test
   void swappedNamesAreWithheldUntilCleanup() {
     migrateTo(
         Phase.CONTRACT,
         "CREATE TABLE t (id int PRIMARY KEY, a text, b text); INSERT INTO t VALUES (1, 'a', 'b')",
         HEADER + "  - rename_column: {from: a, to: b}\n  - rename_column: {from: b, to: a}");
-    assertRefused(oldApp, "SELECT a FROM t", "does not exist");
+    assertThat(oldApp.queryTexts("SELECT a || b FROM t")).containsExactly("ab");
+    assertRefused(oldApp, "UPDATE t SET a = 'c'", CLOSED);
     assertThat(newApp.queryTexts("SELECT a || b FROM t")).containsExactly("ba");
     shard.cleanUp();
     assertThat(newApp.queryTexts("SELECT a || b FROM t")).containsExactly("ba");
@@ -264,13 +287,13 @@ final class CleanupIT extends ShapeFixture {
   }
 
   @Test
-  void columnThatHasTakenAReusedNameHoldsCleanup() {
-    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, SAME_NAME_PLAN);
-    owner.execute("ALTER TABLE t ADD IF NOT EXISTS weight bigint");
+  void columnThatHasTakenAFinalNameHoldsCleanup() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, HEADER + "  - rename_column: {from: weight, to: mass}");
+    owner.execute("ALTER TABLE t ADD IF NOT EXISTS mass bigint");
     awaitCleanupBlocker("[final-name-taken]");
-    owner.execute("ALTER TABLE t DROP weight");
+    owner.execute("ALTER TABLE t DROP mass");
     shard.cleanUp();
-    assertThat(newApp.queryLong("SELECT weight FROM t")).isEqualTo(5000);
+    assertThat(newApp.queryLong("SELECT mass FROM t")).isEqualTo(5);
   }
 
   @Test
@@ -284,19 +307,9 @@ final class CleanupIT extends ShapeFixture {
     shard.takeStep(new Transition.Cleanup("t"));
     owner.execute(
         "INSERT INTO t_low (id, grams) VALUES (2, 7); INSERT INTO staged (id) VALUES (2)");
-    assertThat(owner.queryLong("SELECT twoshape_retired_weight FROM t_low WHERE id = 1"))
+    assertThat(owner.queryLong("SELECT weight FROM t_low WHERE id = 1"))
         .isEqualTo(5);
     assertRefused(oldApp, "INSERT INTO u VALUES (2, 7)", CLOSED);
-  }
-
-  @Test
-  void droppedViewFailsTheNewVersionUntilCleanup() {
-    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, SAME_NAME_PLAN);
-    owner.execute("ALTER TABLE t DROP note CASCADE");
-    assertRefused(newApp, "SELECT weight FROM t", "does not exist");
-    assertRefused(newApp, "INSERT INTO t VALUES (2, 1500)", CLOSED);
-    shard.cleanUp();
-    assertThat(newApp.queryLong("SELECT weight FROM t")).isEqualTo(5000);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.cluster.Site;
@@ -40,23 +39,5 @@ final class CleanupKnownIssuesIT extends ShapeFixture {
     assertThat(newApp.queryTexts("EXECUTE read_row")).containsExactly("(1,,5000)");
     shard.cleanUp();
     assertThat(newApp.queryTexts("EXECUTE read_row")).containsExactly("(1,,5000)");
-  }
-
-  @Test
-  @ExpectedFailure("the error of a row copy that fills an old column")
-  void stragglerCannotFillAnOldColumnInARowCopyWhileTriggersAreDisabled() {
-    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
-    newApp.execute("INSERT INTO t (id, grams) VALUES (2, 1000)");
-    oldApp.execute(
-        """
-        CREATE TEMP TABLE copies AS SELECT * FROM t WHERE id = 2;
-        UPDATE copies SET id = 3, twoshape_retired_weight = 7
-        """);
-    String insert = "INSERT INTO t TABLE copies";
-    assertRefused(oldApp, insert, "the old shape of this table is closed");
-    owner.execute("ALTER TABLE t DISABLE TRIGGER USER");
-    assertThat(catchThrowable(() -> oldApp.execute(insert)))
-        .as("the error of a row copy that fills an old column")
-        .isNotNull();
   }
 }

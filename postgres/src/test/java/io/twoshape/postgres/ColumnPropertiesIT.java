@@ -39,6 +39,7 @@ final class ColumnPropertiesIT extends ShapeFixture {
                 FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
                   JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
                 WHERE relname = 't' AND relkind = 'r' AND atttypid IN ('bigint'::regtype, 'text'::regtype)
+                  AND attname <> 'twoshape_stamp'
                 ORDER BY attnum
                 """))
         .containsExactly("5|queue order|500|{n_distinct=9}|p|", "'it''s'::text|e|p");

@@ -24,10 +24,10 @@ final class DisabledOldShapeIT extends ShapeFixture {
     SqlSession admin = shard.connect(Site.A, "admin", "public");
     admin.execute("SET session_replication_role = replica");
     for (SqlSession straggler : List.of(oldApp, admin)) {
-      assertRefused(straggler, "SELECT weight FROM t_low", "does not exist");
+      assertThat(straggler.queryTexts("SELECT weight FROM t_low")).containsExactly("5");
       assertRefused(straggler, "INSERT INTO t VALUES (2, 7)", CLOSED);
       assertRefused(straggler, "INSERT INTO t_low (id) VALUES (2)", CLOSED);
-      assertRefused(straggler, "UPDATE t SET twoshape_retired_weight = 7", CLOSED);
+      assertRefused(straggler, "UPDATE t SET weight = 7", CLOSED);
     }
     newApp.execute("INSERT INTO t (id, weight) VALUES (2, 2000)");
     newApp.execute("UPDATE t SET id = 101, weight = 6000 WHERE id = 1");
@@ -47,7 +47,7 @@ final class DisabledOldShapeIT extends ShapeFixture {
         HEADER
             + "  - drop_column: {column: weight, default: 9}\n  - rename_column: {from: id, to: key}");
     shard.takeStep(DISABLE);
-    assertRefused(oldApp, "SELECT id FROM t", "does not exist");
+    assertRefused(oldApp, "UPDATE t SET id = 3", CLOSED);
     assertRefused(oldApp, "INSERT INTO t VALUES (2, 7)", CLOSED);
     newApp.execute("INSERT INTO t (key) VALUES (2)");
     shard.takeStep(ENABLE);

@@ -40,7 +40,7 @@ final class MoveExpressionsIT {
             COMMENT ON CONSTRAINT "Is due?" ON all_offers IS 'partition'
             """);
     String checksQuery =
-        "SELECT ROW(conname, conislocal, connoinherit, pg_get_expr(conbin, conrelid), obj_description(oid, 'pg_constraint'))::text FROM pg_constraint WHERE contype = 'c' AND connamespace = 'public'::regnamespace ORDER BY 1";
+        "SELECT ROW(conname, conislocal, connoinherit, pg_get_expr(conbin, conrelid), obj_description(oid, 'pg_constraint'))::text FROM pg_constraint WHERE contype = 'c' AND connamespace = 'public'::regnamespace AND conname <> 'retired_by_twoshape' ORDER BY 1";
     move.prepareCutover();
     List<String> expectedChecks = shard.queryAsAdmin(Site.A, checksQuery);
     insertExpiringRows(Site.A);

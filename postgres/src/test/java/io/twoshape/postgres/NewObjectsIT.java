@@ -193,7 +193,7 @@ final class NewObjectsIT extends ShapeFixture {
     String indexId = owner.queryTexts(indexIds).getFirst();
     shard.takeStep(new Transition.DisableOldShape());
     owner.execute(
-        "ALTER TABLE t DROP CONSTRAINT small, ADD CONSTRAINT small CHECK (twoshape_retired_order < 99)");
+        "ALTER TABLE t DROP CONSTRAINT small, ADD CONSTRAINT small CHECK (\"order\" < 99)");
     shard.waitUntil(() -> listObjects(Site.A).stream().noneMatch(text -> text.contains("< 10")));
     newApp.execute("INSERT INTO t (id, rank) VALUES (1, 50)");
     assertThat(owner.queryTexts(indexIds)).containsExactly(indexId);

@@ -49,8 +49,8 @@ final class PartitionsIT extends ShapeFixture {
   @Test
   void contractRefusesAStragglerThatNamesAPartition() {
     migrateTo(Phase.CONTRACT, PARTITIONED_TABLE, SAME_NAME_PLAN);
-    assertRefused(oldApp, "INSERT INTO t_low (id, weight) VALUES (2, 5)", "does not exist");
-    assertRefused(oldApp, "SELECT weight FROM t_low", "does not exist");
+    assertRefused(oldApp, "INSERT INTO t_low (id, weight) VALUES (2, 5)", "the old shape of this table is closed");
+    assertThat(oldApp.queryTexts("SELECT weight FROM t_low")).containsExactly("5");
     shard.cleanUp();
     assertThat(newApp.queryTexts("SELECT weight FROM t_low")).containsExactly("5000");
   }

@@ -46,7 +46,7 @@ final class ShapeNamesIT extends ShapeFixture {
   void stragglersMigrationCannotCreateTheOldShapeAgain() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
     owner.execute("CREATE TABLE IF NOT EXISTS t (id int, weight bigint)");
-    assertRefused(owner, "INSERT INTO t (id, weight) VALUES (2, 8)", "does not exist");
+    assertRefused(owner, "INSERT INTO t (id, weight) VALUES (2, 8)", "the old shape of this table is closed");
     assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(5000);
   }
 

@@ -227,9 +227,9 @@ final class TableAccessIT extends ShapeFixture {
   void closedOldShapeRefusesOnlyTheOldVersion(boolean isContracted) {
     migrateTo(Phase.SITE_CUTOVER, DEFAULT_TABLE, REQUIRED_PLAN);
     shard.takeStep(isContracted ? new Transition.Advance(false) : new Transition.DisableOldShape());
-    assertRefused(oldApp, "SELECT weight FROM t", "does not exist");
+    assertThat(oldApp.queryTexts("SELECT weight FROM t")).containsExactly("5");
     assertRefused(oldApp, "INSERT INTO t VALUES (2, 7)", CLOSED);
-    assertRefused(oldApp, "UPDATE t SET twoshape_retired_weight = 7", CLOSED);
+    assertRefused(oldApp, "UPDATE t SET weight = 7", CLOSED);
     app.execute("INSERT INTO t (id) VALUES (2); INSERT INTO t (id, grams) VALUES (3, 3400)");
     app.execute("UPDATE t SET grams = grams + 1");
     if (isContracted) {

@@ -86,7 +86,7 @@ final class TwoShapesIT {
         .hasMessageContaining("not-null");
     assertThatThrownBy(
             () -> shard.connect(Site.A, "owner", "public").execute("UPDATE items SET price = 1"))
-        .hasMessageContaining("does not exist");
+        .hasMessageContaining("the old shape of this table is closed");
     shard.cleanUp();
     assertThat(newApp.queryTexts("EXECUTE everything")).hasSize(1);
     assertThat(listLeftovers()).isEmpty();
@@ -99,8 +99,8 @@ final class TwoShapesIT {
                 .connect(Site.A, "app", "items_v3")
                 .queryTexts("SELECT DISTINCT head FROM items WHERE ending = 'e'"))
         .containsExactly("b/c");
-    assertThatThrownBy(() -> newApp.execute("SELECT head FROM items"))
-        .hasMessageContaining("does not exist");
+    assertThat(newApp.queryTexts("SELECT DISTINCT tail FROM items WHERE ending = 'e'"))
+        .containsExactly("b/c");
   }
 
   @Test

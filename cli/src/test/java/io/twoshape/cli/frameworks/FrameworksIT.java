@@ -69,7 +69,7 @@ final class FrameworksIT {
     runUnderLoad("migrate advance --to read-flip", oldVersion, newVersion);
 
     runUnderLoad("migrate advance --to contract --yes", newVersion);
-    assertVersionFails(oldVersion);
+    assertOnlyWritesFail(oldVersion);
     runUnderLoad("migrate cleanup --yes", newVersion);
     assertVersionFails(oldVersion);
     assertSchemaEqualsThatOfANewDatabase(framework, 2);
@@ -97,6 +97,18 @@ final class FrameworksIT {
       version.runAction(Action.VALIDATE);
       workload.checkTable(version);
     }
+  }
+
+  private void assertOnlyWritesFail(OrmApplication oldVersion) throws IOException {
+    String closed = "the old shape of this table is closed";
+    OrmApplication.Order row = new OrmApplication.Order(workload.getFirstRow().id(), "late", 1, 1, null);
+    for (Action action : List.of(Action.RENAME, Action.INCREMENT)) {
+      assertThatThrownBy(() -> oldVersion.runAction(action, row), "%s", action)
+          .hasMessageContaining(closed);
+    }
+    assertThatThrownBy(() -> workload.insertRows(oldVersion, Action.INSERT, 1))
+        .hasMessageContaining(closed);
+    workload.checkTable(oldVersion);
   }
 
   private void assertVersionFails(OrmApplication oldVersion) {

@@ -49,7 +49,7 @@ final class PostgresAddressSplitIT {
       cluster.runCommand("migrate advance --to contract --force");
       writers.awaitWrites(/* oldShape= */ false);
       assertThatThrownBy(() -> app.execute("UPDATE public.shipments SET address = NULL"))
-          .hasMessageContaining("does not exist");
+          .hasMessageContaining("the old shape of this table is closed");
       cluster.runCommand("migrate cleanup --yes");
       writers.awaitWrites(/* oldShape= */ false);
       writers.assertRows(app);

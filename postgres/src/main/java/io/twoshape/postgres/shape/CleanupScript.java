@@ -17,7 +17,7 @@ import java.util.Optional;
  */
 public record CleanupScript(SqlSession session, Table table) {
   private static final String DROPPED_NAMES =
-      "SELECT jsonb_array_elements_text(twoshape.read_contract_record(?::regclass) -> 'dropped_names')";
+      "SELECT twoshape.list_dropped_columns(?::regclass)";
 
   /** Returns an empty script unless the epoch's table is cleaned up, and the database's is not. */
   Script planScript() {
@@ -37,8 +37,9 @@ public record CleanupScript(SqlSession session, Table table) {
                         + moved.map(MovedTable::formatRestoration).orElse("")))
         .orElse(
             new Script(
-                "SELECT twoshape.drop_empty_schema(%s);\n"
-                    .formatted(Sql.quoteText(getViewSchema()))));
+                "SELECT twoshape.drop_empty_schema(%s); DROP SCHEMA IF EXISTS %s CASCADE;\n"
+                    .formatted(
+                        Sql.quoteText(getViewSchema()), RetiredValues.formatSchemaName(table))));
   }
 
   /** Returns what cleanup would break or could not drop, with the remedy. */
@@ -77,10 +78,10 @@ public record CleanupScript(SqlSession session, Table table) {
     return Optional.ofNullable(
             session
                 .queryTexts(
-                    "SELECT coalesce(twoshape.find_contracted_table(?, ?), twoshape.find_viewless_table(?))",
+                    "SELECT coalesce(twoshape.find_tracked_table(?), twoshape.find_contracted_table(?, ?))",
+                    RetiredValues.formatSchemaName(table),
                     getViewSchema(),
-                    ShapeLayout.getUnqualifiedName(table),
-                    ShapeLayout.formatFunctionSchema(table))
+                    ShapeLayout.getUnqualifiedName(table))
                 .getFirst())
         .or(() -> MovedTable.findTableName(session, table));
   }

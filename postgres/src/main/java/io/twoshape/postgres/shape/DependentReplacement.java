@@ -1,6 +1,5 @@
 package io.twoshape.postgres.shape;
 
-import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.Streams;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.operation.Direction;
@@ -12,7 +11,6 @@ import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -94,9 +92,9 @@ record DependentReplacement(ShapeLayout layout, ReplaceDependents operation)
   public String formatContract(ContractedNames names) {
     return formatTriggerEdits(
         layout.quoteFinalName(),
-        translation -> listContractedNames(names, translation.sources()),
-        translation -> listContractedNames(names, translation.targets()),
-        translation -> listContractedNames(names, translation.sources()));
+        translation -> names.listNames(translation.sources()),
+        translation -> names.listNames(translation.targets()),
+        translation -> names.listNames(translation.sources()));
   }
 
   /**
@@ -110,12 +108,7 @@ record DependentReplacement(ShapeLayout layout, ReplaceDependents operation)
             .collect(Collectors.joining());
     String script = statements;
     for (ShapeLayout layout : statements.isEmpty() ? List.<ShapeLayout>of() : layouts) {
-      Map<String, String> withheld = ContractedNames.create(layout).withheld();
-      script =
-          RetiredColumns.formatRenames(
-                  layout.quoteFinalName(), ImmutableBiMap.copyOf(withheld).inverse())
-              + script
-              + RetiredColumns.formatRenames(layout.quoteFinalName(), withheld);
+      script = ContractedNames.formatWithFinalNames(layout, script);
     }
     return script;
   }
@@ -133,9 +126,12 @@ record DependentReplacement(ShapeLayout layout, ReplaceDependents operation)
   }
 
   private String formatStatement() {
-    List<String> droppedNames =
-        new ArrayList<>(
-            listContractedNames(ContractedNames.create(layout), layout.listReplacedColumns()));
+    RetiredColumns retired = new RetiredColumns(layout);
+    List<String> droppedNames = new ArrayList<>();
+    for (CatalogColumn column : layout.listReplacedColumns()) {
+      droppedNames.add(
+          retired.formatRetiredName(retired.mapOldNames().getOrDefault(column.name(), "")));
+    }
     droppedNames.add(ContractScript.MARKER);
     List<String> removedNames = new ArrayList<>(layout.listColumnNames(Direction.UP));
     removedNames.removeAll(layout.listColumnNames(Direction.DOWN));
@@ -146,11 +142,6 @@ record DependentReplacement(ShapeLayout layout, ReplaceDependents operation)
             formatArray(droppedNames),
             formatArray(removedNames),
             formatArray(operation.listNames("triggers")));
-  }
-
-  private static List<String> listContractedNames(
-      ContractedNames names, List<CatalogColumn> columns) {
-    return listNames(columns).stream().map(names.byStoredName()::get).toList();
   }
 
   /** A straggler can use a reused name from contract on, so it must mean what it did. */

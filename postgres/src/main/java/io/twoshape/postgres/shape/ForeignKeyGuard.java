@@ -5,12 +5,9 @@ import io.twoshape.postgres.sql.Sql;
 /**
  * A replaced column's foreign key exists in both shapes. After an update with the triggers
  * disabled, the key on the outdated side would delete or change the row along with its former
- * parent. A check refuses that update, because no setting disables a check. It ends with the stamp.
+ * parent. A check refuses that update, because no setting disables a check. Contract drops it.
  */
 public record ForeignKeyGuard(ShapeLayout layout) implements OperationSteps {
-  /** A check's expression has no alias, so this one is removed from it. */
-  private static final String ALIAS = "twoshape_guarded_row";
-
   @Override
   public boolean needsContractTrial() {
     return false;
@@ -29,14 +26,13 @@ public record ForeignKeyGuard(ShapeLayout layout) implements OperationSteps {
   private String formatGuards(String relationId, boolean replacesExisting) {
     StringBuilder script = new StringBuilder();
     for (Translation translation : layout.listTranslations()) {
-      String condition = new RowStamp(layout).formatMatch(translation, ALIAS);
       script.append(
           "SELECT twoshape.guard_foreign_keys(%s, %s, ARRAY[%s]::name[], %s, %s);\n"
               .formatted(
                   relationId,
                   Sql.quoteText("twoshape_foreign_key_needs_triggers_" + translation.index()),
                   Sql.formatList(translation.listColumns(), column -> Sql.quoteText(column.name())),
-                  Sql.quoteText(condition.replace(ALIAS + ".", "")),
+                  Sql.quoteText(new RowStamp(layout).formatCheck(translation)),
                   replacesExisting));
     }
     return script.toString();

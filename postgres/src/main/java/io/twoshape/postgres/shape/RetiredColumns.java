@@ -3,29 +3,35 @@ package io.twoshape.postgres.shape;
 import com.google.common.base.Utf8;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
-import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.RenameTable;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Takes the old shape's names from the columns that the plan reads, so that no statement can name
- * them. Disabling the old shape does that reversibly, and contract for good.
+ * Refuses writes of the columns that the plan reads. Disabling the old shape does that reversibly,
+ * and contract for good. The columns keep their names until cleanup, because a free name in a
+ * subquery would bind to the outer query.
  */
 public record RetiredColumns(ShapeLayout layout) {
+  /** Of a column whose successor has its name, and of each one that release 0.4.0 has retired. */
   static final String PREFIX = ShapeLayout.COLUMN_PREFIX + "retired_";
 
   private static final String INSERT_TRIGGER = TableTriggers.FIRST_PREFIX + "retired_insert";
   private static final String UPDATE_TRIGGER = TableTriggers.FIRST_PREFIX + "retired_update";
-  private static final String CLEARING_TRIGGER = TableTriggers.LAST_PREFIX + "retired_clearing";
+  private static final String RENAME_TRIGGER = TableTriggers.FIRST_PREFIX + "retired_name";
   private static final String REFUSAL = "twoshape.refuse_old_shape_write";
+
+  /** The action of a foreign key must still reach its old column. */
+  private static final String IS_CLIENT_WRITE = "pg_trigger_depth() = 0";
 
   /** Returns why the old shape of {@code table} cannot be disabled before contract. */
   public static Optional<String> findDisableBlocker(Table table) {
@@ -54,28 +60,16 @@ public record RetiredColumns(ShapeLayout layout) {
     return layout.stored().findColumn(retiredName).isPresent() ? retiredName : sourceName;
   }
 
-  /** Returns the name that each source should have, by its stored name. */
-  Map<String, String> mapNames(boolean shouldRetire) {
+  /** Returns the old shape's name of each source, by its stored name. */
+  Map<String, String> mapOldNames() {
     Map<String, String> names = new LinkedHashMap<>();
-    for (String name : layout.listColumnNames(Direction.UP)) {
-      names.put(getStoredName(name), shouldRetire ? formatRetiredName(name) : name);
-    }
-    return names;
-  }
-
-  /** As {@link #mapNames}, for contract, which also retires the widened columns. */
-  Map<String, String> mapContractedNames() {
-    Map<String, String> names = new LinkedHashMap<>();
-    layout
-        .listSourceNames()
-        .forEach(name -> names.put(getStoredName(name), formatRetiredName(name)));
+    layout.listSourceNames().forEach(name -> names.put(getStoredName(name), name));
     return names;
   }
 
   /** Returns the layout after {@link #formatSwitch}. */
   ShapeLayout projectLayout() {
-    boolean disabled = layout.table().isOldShapeDisabled();
-    Map<String, String> names = mapNames(disabled);
+    Map<String, String> names = mapOldNames();
     CatalogTable stored = layout.stored();
     List<CatalogColumn> columns = new ArrayList<>(renameColumns(stored.columns(), names));
     if (needsGuards() && stored.findColumn(RowStamp.COLUMN.name()).isEmpty()) {
@@ -94,88 +88,97 @@ public record RetiredColumns(ShapeLayout layout) {
             stored.recordedKeyNames()));
   }
 
-  /**
-   * Returns the DDL that disables or enables the old shape, as the epoch says, or an empty text.
-   * The table's triggers must then be generated again, from {@link #projectLayout}.
-   */
-  String formatSwitch() {
-    String renames =
-        formatRenames(layout.stored().quoteName(), mapNames(layout.table().isOldShapeDisabled()));
-    if (renames.isEmpty() || !needsGuards()) {
-      return renames.isEmpty() ? "" : formatGuardRemoval() + renames;
-    }
-    // Only the view gives an inserted row a stamp. A plan that only drops columns has had none.
-    return "ALTER TABLE %s ADD IF NOT EXISTS %s text DEFAULT %s;\n"
-            .formatted(
-                layout.stored().quoteName(),
-                RowStamp.COLUMN.quoteName(),
-                RowStamp.COLUMN.defaultValue())
-        + new TableTriggers(layout)
-            .formatRowTrigger(
-                INSERT_TRIGGER,
-                "INSERT",
-                "coalesce(NEW.%s, '') = '' AND %s"
-                    .formatted(
-                        RowStamp.COLUMN.quoteName(),
-                        layout.usesView()
-                            ? "true"
-                            : TableWrites.formatSuppliedCondition(layout.listWrittenSources())),
-                REFUSAL)
-        // The action of a foreign key must still reach its old column, and is translated.
-        + formatUpdateGuard(layout.listWrittenSources(), "pg_trigger_depth() = 0")
-        + renames;
+  /** Returns whether the table lacks the effect of {@link #formatSwitch}. */
+  boolean needsSwitch(SqlSession session) {
+    boolean hasGuards =
+        session.queryBoolean(
+            "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ?::regclass AND tgname = ?::name)",
+            layout.stored().quoteName(),
+            INSERT_TRIGGER);
+    return hasGuards != needsGuards() || !formatNameRestoration().isEmpty();
   }
 
-  /** A client that saves back what it has read can change a retired column without naming it. */
-  String formatUpdateGuard(List<CatalogColumn> replaced, String condition) {
-    return replaced.isEmpty()
+  /**
+   * Returns the DDL that disables or enables the old shape, as the epoch says. The table's triggers
+   * must then be generated again, from {@link #projectLayout}.
+   */
+  String formatSwitch() {
+    return formatGuardRemoval()
+        + (needsGuards()
+            ? formatStampAddition()
+                + formatInsertGuard()
+                + formatUpdateGuards(layout.listWrittenSources(), IS_CLIENT_WRITE)
+            : "")
+        + formatNameRestoration();
+  }
+
+  private String formatNameRestoration() {
+    return formatRenames(layout.stored().quoteName(), mapOldNames());
+  }
+
+  /** A plan that only drops or renames columns has had no stamp. */
+  String formatStampAddition() {
+    return "ALTER TABLE %s ADD IF NOT EXISTS %s text DEFAULT %s;\n"
+        .formatted(
+            layout.stored().quoteName(),
+            RowStamp.COLUMN.quoteName(),
+            RowStamp.COLUMN.defaultValue());
+  }
+
+  /** An insert has a stamp if it has passed the view, is a copy, or changes its partition. */
+  private String formatInsertGuard() {
+    RowStamp stamp = new RowStamp(layout);
+    String condition =
+        "(coalesce(NEW.%s, '') = '' AND %s%s)"
+            .formatted(
+                RowStamp.COLUMN.quoteName(),
+                layout.usesView()
+                    ? "true"
+                    : TableWrites.formatSuppliedCondition(layout.listWrittenSources()),
+                layout.listTwoWayTranslations().stream()
+                    .map(translation -> " OR " + stamp.formatSourceDifference(translation, "NEW"))
+                    .collect(Collectors.joining()));
+    return new TableTriggers(layout).formatRowTrigger(INSERT_TRIGGER, "INSERT", condition, REFUSAL);
+  }
+
+  /**
+   * Both shapes write a renamed column, so only the use of the view tells them apart. A write that
+   * passes by mistake is still stored where the new shape reads it.
+   */
+  String formatUpdateGuards(List<CatalogColumn> replaced, String condition) {
+    return formatUpdateGuard(UPDATE_TRIGGER, replaced, condition)
+        + formatUpdateGuard(
+            RENAME_TRIGGER,
+            layout.plan().operations().stream()
+                .filter(layout::sharesColumn)
+                .flatMap(operation -> layout.listSources(operation).stream())
+                .toList(),
+            "%s AND NOT %s AND NOT twoshape.has_write_lock(%s)"
+                .formatted(
+                    IS_CLIENT_WRITE,
+                    TriggerFunction.formatTargetSession(layout),
+                    Sql.quoteText(layout.quoteViewName())));
+  }
+
+  /** A client of the new version may save back the values that it has read. */
+  private String formatUpdateGuard(String name, List<CatalogColumn> columns, String condition) {
+    return columns.isEmpty()
         ? ""
         : new TableTriggers(layout)
             .formatRowTrigger(
-                UPDATE_TRIGGER,
-                "UPDATE OF " + Sql.formatList(replaced, CatalogColumn::quoteName),
-                TranslationFunctions.formatDifference(replaced, "NEW", "OLD") + " AND " + condition,
+                name,
+                TableTriggers.formatUpdateEvent(columns),
+                TranslationFunctions.formatDifference(columns, "NEW", "OLD") + " AND " + condition,
                 REFUSAL);
   }
 
-  /**
-   * Returns the triggers of a contracted table for a client that uses positions. It could read an
-   * outdated value, or insert an edited copy of a row, which has the view's mark. A row that moves
-   * between partitions is inserted too, so it loses its old values first.
-   *
-   * @param columns the replaced columns that accept null
-   */
-  String formatPositionGuards(List<CatalogColumn> columns) {
-    if (columns.isEmpty()) {
-      return "";
-    }
-    TableTriggers triggers = new TableTriggers(layout);
-    String hasValue = "num_nonnulls(" + CatalogColumn.formatReferences("NEW", columns) + ") > 0";
-    String insertGuard = triggers.formatRowTrigger(INSERT_TRIGGER, "INSERT", hasValue, REFUSAL);
-    List<CatalogColumn> watched = new ArrayList<>();
-    layout.listTranslations().forEach(translation -> watched.addAll(translation.targets()));
-    if (layout.stored().partitioned()) {
-      watched.addAll(layout.stored().key());
-    }
-    if (watched.isEmpty()) {
-      return insertGuard;
-    }
-    Map<String, String> names = mapContractedNames();
-    return insertGuard
-        + triggers.formatRowTrigger(
-            CLEARING_TRIGGER,
-            "UPDATE",
-            hasValue + " AND " + TranslationFunctions.formatDifference(watched, "NEW", "OLD"),
-            "twoshape.clear_columns",
-            columns.stream().map(column -> names.get(column.name())).toList());
-  }
-
   String formatGuardRemoval() {
-    return "DROP TRIGGER IF EXISTS %2$s ON %1$s; DROP TRIGGER IF EXISTS %3$s ON %1$s;\n"
-        .formatted(
-            layout.stored().quoteName(),
-            Sql.quoteName(INSERT_TRIGGER),
-            Sql.quoteName(UPDATE_TRIGGER));
+    return Stream.of(INSERT_TRIGGER, UPDATE_TRIGGER, RENAME_TRIGGER)
+        .map(
+            name ->
+                "DROP TRIGGER IF EXISTS %s ON %s;\n"
+                    .formatted(Sql.quoteName(name), layout.stored().quoteName()))
+        .collect(Collectors.joining());
   }
 
   /** No new name may be the stored name of another column. */
@@ -190,9 +193,8 @@ public record RetiredColumns(ShapeLayout layout) {
         .collect(Collectors.joining());
   }
 
-  /** A renamed column keeps its position and its meaning, so any write to it is right. */
   private boolean needsGuards() {
-    return layout.table().isOldShapeDisabled() && !layout.listReplacedColumns().isEmpty();
+    return layout.table().isOldShapeDisabled() && !layout.listSourceNames().isEmpty();
   }
 
   private static List<CatalogColumn> renameColumns(

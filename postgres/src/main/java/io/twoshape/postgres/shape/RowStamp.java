@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The column that tells which shape a statement wrote. The row trigger stores 64-bit hashes in it:
@@ -49,7 +50,30 @@ public record RowStamp(ShapeLayout layout) {
 
   /** Returns an expression for the stamp of the values in row {@code alias}. */
   public String formatValue(String alias) {
-    return listGroups().stream()
+    return formatValue(alias, listGroups());
+  }
+
+  /** From contract on, the stamp has a hash of the dropped columns in place of the added ones. */
+  String formatContractedValue(String alias) {
+    return formatValue(alias, listGroups(listWrittenDrops()));
+  }
+
+  /** Returns the condition that every old column is as a contracted table's trigger left it. */
+  String formatOldColumnMatch(String alias) {
+    return Stream.concat(
+            layout.listTranslations().stream().map(RowStamp::describeSources),
+            Stream.of(describeStoredColumns(listWrittenDrops())))
+        .filter(group -> !group.columns().isEmpty())
+        .map(group -> " AND " + formatComparison(group, alias, "="))
+        .collect(Collectors.joining("", "(true", ")"));
+  }
+
+  private List<CatalogColumn> listWrittenDrops() {
+    return layout.listDroppedColumns().stream().filter(column -> !column.generated()).toList();
+  }
+
+  private static String formatValue(String alias, List<Group> groups) {
+    return groups.stream()
         .map(
             group ->
                 " || ':%s' || %s"
@@ -77,6 +101,12 @@ public record RowStamp(ShapeLayout layout) {
         .formatted(
             formatComparison(describeSources(translation), alias, "="),
             formatComparison(describeTargets(translation), alias, "="));
+  }
+
+  /** As {@link #formatMatch}, for a check constraint, whose expression has no alias. */
+  String formatCheck(Translation translation) {
+    String alias = "twoshape_guarded_row";
+    return formatMatch(translation, alias).replace(alias + ".", "");
   }
 
   /** Returns whether the sources differ from the row's stamp, or null if that has no such hash. */
@@ -180,12 +210,16 @@ public record RowStamp(ShapeLayout layout) {
   }
 
   private List<Group> listGroups() {
+    return listGroups(layout.listGuardedAdditions());
+  }
+
+  private List<Group> listGroups(List<CatalogColumn> untranslated) {
     List<Group> groups = new ArrayList<>();
     for (Translation translation : layout.listTranslations()) {
       groups.add(describeSources(translation));
       groups.add(describeTargets(translation));
     }
-    groups.add(describeStoredColumns(layout.listGuardedAdditions()));
+    groups.add(describeStoredColumns(untranslated));
     groups.removeIf(group -> group.columns().isEmpty());
     return groups;
   }

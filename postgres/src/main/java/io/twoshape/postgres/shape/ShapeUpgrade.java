@@ -42,9 +42,7 @@ public record ShapeUpgrade(SqlSession session, ShapeLayout layout) {
 
   private String formatChanges(long lossFenceId) {
     RetiredColumns retired = new RetiredColumns(layout);
-    String columnChanges = retired.formatSwitch();
-    return columnChanges
-        + new ShapeScripts(session, columnChanges.isEmpty() ? layout : retired.projectLayout())
-            .formatInstallation(lossFenceId);
+    return retired.formatSwitch()
+        + new ShapeScripts(session, retired.projectLayout()).formatInstallation(lossFenceId);
   }
 }

@@ -8,8 +8,12 @@ import io.twoshape.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Generates the DDL that attaches functions to a migrating table's writes. */
-record TableTriggers(ShapeLayout layout) {
+/**
+ * Generates the DDL that attaches functions to a migrating table's writes.
+ *
+ * @param schema gets the functions of {@link #formatSmallTrigger} and {@link #bindValue}
+ */
+record TableTriggers(ShapeLayout layout, String schema) {
   /** The name sorts last, so the trigger sees what the application's triggers have changed. */
   static final String LAST_PREFIX = "~twoshape_";
 
@@ -20,8 +24,8 @@ record TableTriggers(ShapeLayout layout) {
   static final String APPLICATION_CONDITION =
       "(NOT starts_with(current_setting('application_name'), 'twoshape '))";
 
-  String formatRowTrigger(String name, String events, String condition, String function) {
-    return formatRowTrigger(name, events, condition, function, List.of());
+  TableTriggers(ShapeLayout layout) {
+    this(layout, ShapeLayout.formatFunctionSchema(layout.table()));
   }
 
   /**
@@ -29,14 +33,13 @@ record TableTriggers(ShapeLayout layout) {
    * call. But it follows renamed columns, and needs no generated function. The trigger skips the
    * standby's apply worker, whose rows already have both shapes.
    */
-  String formatRowTrigger(
-      String name, String events, String condition, String function, List<String> arguments) {
+  String formatRowTrigger(String name, String events, String condition, String function) {
     return formatDefinition(
         name,
         events,
         "WHEN (%s AND (current_query() IS NOT NULL OR current_setting('session_replication_role') <> 'replica'))"
             .formatted(condition),
-        function + "(" + Sql.formatList(arguments, Sql::quoteText) + ")");
+        function + "()");
   }
 
   /**
@@ -45,7 +48,7 @@ record TableTriggers(ShapeLayout layout) {
    */
   String formatSmallTrigger(
       String prefix, String name, String events, List<String> conditions, String statements) {
-    String function = ShapeLayout.formatFunctionSchema(layout.table()) + ".mark_" + name + "()";
+    String function = schema + ".mark_" + name + "()";
     String body = "IF NOT twoshape.is_apply_worker() THEN " + statements + " END IF;";
     for (String condition : Lists.reverse(conditions)) {
       body = "IF " + condition + " THEN " + body + " END IF;";
@@ -55,7 +58,7 @@ record TableTriggers(ShapeLayout layout) {
         + formatDefinition(prefix + name, events, "", function);
   }
 
-  private String formatDefinition(String name, String events, String clause, String call) {
+  String formatDefinition(String name, String events, String clause, String call) {
     return """
         CREATE OR REPLACE TRIGGER "%1$s" BEFORE %2$s ON %3$s FOR EACH ROW %4$s EXECUTE FUNCTION %5$s;
         ALTER TABLE %3$s ENABLE ALWAYS TRIGGER "%1$s";
@@ -71,7 +74,7 @@ record TableTriggers(ShapeLayout layout) {
     String call =
         "%s.get_value_%s()"
             .formatted(
-                ShapeLayout.formatFunctionSchema(layout.table()),
+                schema,
                 Hashing.murmur3_32_fixed().hashUnencodedChars(column.name()));
     script.append(
         "SELECT twoshape.run_script(format('CREATE FUNCTION %s RETURNS %%1$s RETURN CAST(%%2$s AS %%1$s)', twoshape.format_base_type(%s::regtype), %s));\n"
@@ -154,18 +157,11 @@ record TableTriggers(ShapeLayout layout) {
             : "");
   }
 
-  /** Until a dropped view is created again, the new version's search_path leads to the table. */
   private static String formatViewFunctions(
       Table table, String viewSchema, String shortcut, boolean fenced, String writeStatements) {
     String viewName =
         Sql.quoteName(viewSchema) + "." + Sql.quoteName(ShapeLayout.getUnqualifiedName(table));
-    String viewCheck =
-        """
-        IF twoshape.is_in_search_path(%s) AND to_regclass(%s) IS NULL THEN
-          RAISE 'the view of the new shape was dropped; retry' USING ERRCODE = 'object_not_in_prerequisite_state';
-        END IF;
-        """
-            .formatted(Sql.quoteText(viewSchema), Sql.quoteText(viewName));
+    String viewCheck = ReadHook.formatViewCheck(viewSchema, viewName);
     String body =
         "BEGIN "
             + shortcut
@@ -174,7 +170,7 @@ record TableTriggers(ShapeLayout layout) {
             + (fenced ? ViewFence.formatWriteCheck(viewName) : "")
             + writeStatements
             + " RETURN NULL; END";
-    return ReadHook.formatFunction(table, viewCheck)
+    return ReadHook.formatFunction(ShapeLayout.formatFunctionSchema(table), viewCheck)
         + "CREATE OR REPLACE FUNCTION %s.count_write() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
             .formatted(ShapeLayout.formatFunctionSchema(table), Sql.quoteText(body));
   }

@@ -29,8 +29,9 @@ WHERE pg_proc.oid >= 16384 AND own.nspname !~ '^(pg_|information_schema$|twoshap
                   WHERE setting ~ ('^search_path=(pg_catalog, )?"?' || pattern || '"?(, pg_temp)?$')))
 UNION
 SELECT 'final-name-taken', ARRAY[quote_ident(attname), table_id::text]
-FROM plan, jsonb_object_keys(twoshape.read_contract_record(table_id) -> 'stored_names') AS final_name, pg_attribute
-WHERE attrelid = table_id AND attname = final_name
-  AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_id
-              AND attname = twoshape.read_contract_record(table_id) -> 'stored_names' ->> final_name)
+FROM plan, twoshape.list_recorded_columns(table_id) AS renamed, pg_attribute
+WHERE attrelid = table_id AND attname = renamed.final_name AND renamed.current_name IS NOT NULL
+  AND attname NOT IN (SELECT twoshape.list_dropped_columns(table_id)
+                      UNION SELECT current_name FROM twoshape.list_recorded_columns(table_id)
+                      WHERE final_name IS NOT NULL AND current_name IS NOT NULL)
 ORDER BY 2

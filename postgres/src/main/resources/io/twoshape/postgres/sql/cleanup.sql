@@ -1,30 +1,5 @@
 -- Removes what contract has left. It needs no plan, because contract records its work in the table.
 
--- Returns the comment that ContractScript gives the column twoshape_uses_new_shape, or null.
-CREATE OR REPLACE FUNCTION twoshape.read_contract_record(table_id regclass) RETURNS jsonb LANGUAGE sql STABLE AS $$
-  SELECT col_description(attrelid, attnum)::jsonb FROM pg_attribute
-  WHERE attrelid = table_id AND attname = 'twoshape_uses_new_shape'
-$$;
-
--- Returns the table that is contracted behind that view, or null. The owner may have renamed it or dropped the view.
-CREATE OR REPLACE FUNCTION twoshape.find_contracted_table(view_schema name, view_name name) RETURNS regclass
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  WITH namesakes AS MATERIALIZED (SELECT oid FROM pg_class WHERE relname = view_name AND pg_has_role(relowner, 'USAGE'))
-  SELECT coalesce(
-    (SELECT refobjid FROM pg_rewrite JOIN pg_depend ON classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid
-     WHERE ev_class = to_regclass(format('%I.twoshape_rows', view_schema))
-       AND refclassid = 'pg_class'::regclass AND refobjid <> ev_class AND refobjsubid > 0 LIMIT 1),
-    (SELECT oid FROM namesakes
-     WHERE twoshape.read_contract_record(oid) @> jsonb_build_object('table', oid::regclass, 'view_schema', view_schema)
-     LIMIT 1))::regclass
-$$;
-
--- Returns the table that was contracted with 'access: table', or null. A copy by LIKE has the comment, but no trigger.
-CREATE OR REPLACE FUNCTION twoshape.find_viewless_table(function_schema name) RETURNS regclass LANGUAGE sql STABLE AS $$
-  WITH tables AS MATERIALIZED (SELECT tgrelid FROM pg_trigger WHERE tgname = '!twoshape_retired_update' AND tgparentid = 0)
-  SELECT tgrelid::regclass FROM tables WHERE twoshape.read_contract_record(tgrelid) ->> 'view_schema' = function_schema
-$$;
-
 -- Returns the name that PostgreSQL gives a column's constraint. It shortens the longer part first.
 DROP FUNCTION IF EXISTS twoshape.format_not_null_name;
 CREATE OR REPLACE FUNCTION twoshape.format_constraint_name(table_name text, column_name text, suffix text) RETURNS text
@@ -78,8 +53,8 @@ BEGIN
     WHERE conname = 'retired_by_twoshape' AND coninhcount = 0 AND relpersistence <> 't'
       AND pg_has_role(relowner, 'USAGE')
       AND retired_names <@ (SELECT jsonb_agg(attname) FROM pg_attribute WHERE attrelid = conrelid)
-      -- Only a contracted table has this trigger.
-      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND tgname = '!twoshape_retired_update')
+      -- Only a contracted table has these triggers.
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND tgname ^@ '!twoshape_retired_')
   LOOP
     EXECUTE format('ALTER TABLE %s DROP CONSTRAINT retired_by_twoshape', copy_id);
   END LOOP;
@@ -100,22 +75,30 @@ DECLARE
   contract jsonb := twoshape.read_contract_record(table_id);
   view_schema text := quote_ident(contract ->> 'view_schema');
   view_name text := view_schema || '.' || quote_ident(contract ->> 'view_name');
+  function_schema text := substring(contract ->> 'function_schema' FROM '^twoshape_table_\d+_retired$');
+  dropped_names name[];
+  renames text;
 BEGIN
   IF contract IS NOT NULL THEN
     -- Clients also lock the view before its table.
     EXECUTE 'LOCK ' || concat_ws(', ', to_regclass(view_name), table_id);
-    PERFORM twoshape.run_script(format('ALTER TABLE %s ALTER %I SET DEFAULT %s', table_id,
-                                       coalesce(contract -> 'stored_names' ->> column_name, column_name), expression))
-    FROM twoshape.list_view_defaults(to_regclass(view_name));
+    PERFORM twoshape.run_script(format('ALTER TABLE %s ALTER %I SET DEFAULT %s', table_id, stored_name, expression))
+    FROM twoshape.list_view_defaults(to_regclass(view_name))
+      JOIN twoshape.list_view_columns(table_id) AS columns (number, stored_name, shown_name) ON shown_name = column_name;
+    dropped_names := ARRAY(SELECT twoshape.list_dropped_columns(table_id));
+    -- Two columns may swap names.
+    SELECT string_agg(format('ALTER TABLE %s RENAME %I TO twoshape_renamed_%s;', table_id, current_name, index), '')
+      || string_agg(format('ALTER TABLE %s RENAME twoshape_renamed_%s TO %I;', table_id, index, final_name), '')
+    INTO renames
+    FROM twoshape.list_recorded_columns(table_id) WITH ORDINALITY AS columns (recorded_name, current_name, is_dropped, final_name, index)
+    WHERE current_name <> final_name;
     EXECUTE format('DROP VIEW IF EXISTS %s, %s.twoshape_rows', view_name, view_schema);
     EXECUTE format('DROP SCHEMA IF EXISTS %s', view_schema);
     PERFORM twoshape.run_script(format('DROP TRIGGER %I ON %s', tgname, table_id))
     FROM pg_trigger WHERE tgrelid = table_id AND tgname ~ '^[!~]twoshape_retired_';
-    PERFORM twoshape.run_script(format('ALTER TABLE %s DROP IF EXISTS %I', table_id, name))
-    FROM jsonb_array_elements_text(contract -> 'dropped_names') AS name;
-    PERFORM twoshape.run_script(format('ALTER TABLE %s RENAME %I TO %I', table_id, stored_name, final_name))
-    FROM jsonb_each_text(contract -> 'stored_names') AS names (final_name, stored_name)
-    WHERE EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_id AND attname = stored_name);
+    EXECUTE coalesce('DROP SCHEMA IF EXISTS ' || function_schema || ' CASCADE', '');
+    PERFORM twoshape.run_script(format('ALTER TABLE %s DROP %I', table_id, name)) FROM unnest(dropped_names) AS name;
+    EXECUTE coalesce(renames, '');
     PERFORM twoshape.drop_copied_checks(contract -> 'dropped_names');
   END IF;
   PERFORM twoshape.remove_table_rules(table_id);

@@ -28,7 +28,21 @@ BEGIN
   PERFORM twoshape.refuse_old_shape();
 END $$;
 
--- Sets the columns that the trigger's arguments name to null.
+CREATE OR REPLACE FUNCTION twoshape.refuse_untranslated_write() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RAISE 'the old shape of this table is closed, and until cleanup a write of its new columns needs the table''s triggers'
+    USING ERRCODE = 'object_not_in_prerequisite_state';
+END $$;
+
+-- The checks of the migration end at contract, although the stamp stays.
+CREATE OR REPLACE FUNCTION twoshape.drop_stamp_checks(table_id regclass) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.run_script(string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I', relation, conname), ';'))
+  FROM twoshape.list_partition_tree(table_id) AS relation JOIN pg_constraint ON conrelid = relation
+    JOIN pg_attribute ON attrelid = relation AND attnum = ANY (conkey)
+  WHERE contype = 'c' AND coninhcount = 0 AND attname = 'twoshape_stamp' HAVING count(*) > 0
+$$;
+
+-- Sets the columns that the trigger's arguments name to null. A table that release 0.4.0 has contracted calls it.
 CREATE OR REPLACE FUNCTION twoshape.clear_columns() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   RETURN pg_catalog.jsonb_populate_record(
@@ -93,7 +107,7 @@ BEGIN
   RETURN FOUND;
 END $$;
 
--- An update takes a default only from the view, and after contract the driver copies no more defaults to it.
+-- An update takes a default only from the view, and after contract a new default does not make the driver copy it.
 CREATE OR REPLACE FUNCTION twoshape.follow_later_default(
   view_id regclass, view_column_name name, table_id regclass, column_name name
 ) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -105,7 +119,12 @@ CREATE OR REPLACE FUNCTION twoshape.follow_later_default(
     'CASE WHEN NOT twoshape.lacks_default(%3$L, %4$L) THEN twoshape.evaluate_default(%3$L, %5$s, NULL::%6$s) END',
     view_id, view_column_name, table_id, column_name, column_index, twoshape.format_base_type(atttypid)))
   FROM columns WHERE attname = column_name AND NOT atthasdef AND attidentity = ''
+    AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = view_id AND attname = view_column_name AND atthasdef)
 $$;
+
+${contract-record}
+
+${contracted-view}
 
 ${cleanup}
 

@@ -14,4 +14,7 @@ FROM dependencies WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE classid = table
                     WHERE pg_class.oid = ev_class
                       AND (starts_with(nspname, 'twoshape_table_') OR relname IN ('twoshape_stamped_rows', 'twoshape_rows')))
                   WHERE classid = pg_rewrite.tableoid AND objid = oid)
+  AND NOT EXISTS (SELECT FROM plan JOIN pg_attribute ON attrelid = table_id AND attname = ANY (dropped)
+                  JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+                  WHERE classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid)
 GROUP BY classid, objid HAVING bool_and(deptype = 'n') ORDER BY 1
