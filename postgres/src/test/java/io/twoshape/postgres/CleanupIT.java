@@ -307,8 +307,7 @@ final class CleanupIT extends ShapeFixture {
     shard.takeStep(new Transition.Cleanup("t"));
     owner.execute(
         "INSERT INTO t_low (id, grams) VALUES (2, 7); INSERT INTO staged (id) VALUES (2)");
-    assertThat(owner.queryLong("SELECT weight FROM t_low WHERE id = 1"))
-        .isEqualTo(5);
+    assertThat(owner.queryLong("SELECT weight FROM t_low WHERE id = 1")).isEqualTo(5);
     assertRefused(oldApp, "INSERT INTO u VALUES (2, 7)", CLOSED);
   }
 

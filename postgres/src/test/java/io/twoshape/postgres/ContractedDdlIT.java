@@ -23,10 +23,7 @@ final class ContractedDdlIT extends ShapeFixture {
             Site.values());
     for (Site site : Site.values()) {
       shard.waitUntil(
-          () ->
-              shard
-                  .queryAsAdmin(site, "SELECT t FROM t_v2.t")
-                  .equals(List.of("(1,,5000,,3)")));
+          () -> shard.queryAsAdmin(site, "SELECT t FROM t_v2.t").equals(List.of("(1,,5000,,3)")));
     }
     var app = shard.connect(Site.B, "app", "t_v2, public");
     app.execute("UPDATE t SET note = 'second', rank = 4; UPDATE t SET rank = DEFAULT");
@@ -41,7 +38,8 @@ final class ContractedDdlIT extends ShapeFixture {
     stopDriver();
     owner.execute("ALTER TABLE t DROP note CASCADE");
     assertRefused(newApp, "SELECT weight FROM t", "the view of the new shape was dropped");
-    assertRefused(newApp, "INSERT INTO t VALUES (2, 1500)", "the old shape of this table is closed");
+    assertRefused(
+        newApp, "INSERT INTO t VALUES (2, 1500)", "the old shape of this table is closed");
     shard.startNextTerm();
     awaitCondition("to_regclass('t_v2.t') IS NOT NULL");
     newApp.execute("INSERT INTO t VALUES (2, 1500)");

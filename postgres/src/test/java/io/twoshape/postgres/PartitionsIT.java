@@ -49,7 +49,10 @@ final class PartitionsIT extends ShapeFixture {
   @Test
   void contractRefusesAStragglerThatNamesAPartition() {
     migrateTo(Phase.CONTRACT, PARTITIONED_TABLE, SAME_NAME_PLAN);
-    assertRefused(oldApp, "INSERT INTO t_low (id, weight) VALUES (2, 5)", "the old shape of this table is closed");
+    assertRefused(
+        oldApp,
+        "INSERT INTO t_low (id, weight) VALUES (2, 5)",
+        "the old shape of this table is closed");
     assertThat(oldApp.queryTexts("SELECT weight FROM t_low")).containsExactly("5");
     shard.cleanUp();
     assertThat(newApp.queryTexts("SELECT weight FROM t_low")).containsExactly("5000");

@@ -46,7 +46,8 @@ final class ShapeNamesIT extends ShapeFixture {
   void stragglersMigrationCannotCreateTheOldShapeAgain() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
     owner.execute("CREATE TABLE IF NOT EXISTS t (id int, weight bigint)");
-    assertRefused(owner, "INSERT INTO t (id, weight) VALUES (2, 8)", "the old shape of this table is closed");
+    assertRefused(
+        owner, "INSERT INTO t (id, weight) VALUES (2, 8)", "the old shape of this table is closed");
     assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(5000);
   }
 

@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class StragglersIT extends ShapeFixture {
   private static final String CLOSED = "the old shape of this table is closed";
   private static final String NEW_PATH = "t_v2, labels_v2, public";
-  private static final String OLD_ROWS = "SELECT (id, address, weight, note, fax) FROM t ORDER BY id";
+  private static final String OLD_ROWS =
+      "SELECT (id, address, weight, note, fax) FROM t ORDER BY id";
   private static final Duration PROGRAM_TIMEOUT = Duration.ofMinutes(1);
 
   private final Map<String, SqlSession> stragglersByRole = new LinkedHashMap<>();
@@ -103,7 +104,8 @@ final class StragglersIT extends ShapeFixture {
         .forEach(
             (role, statements) -> {
               try (SqlSession session = shard.connect(site, role, NEW_PATH)) {
-                statements.forEach(sql -> results.put(sql, runProbe(session, applyReusedName(sql))));
+                statements.forEach(
+                    sql -> results.put(sql, runProbe(session, applyReusedName(sql))));
               }
             });
     runNewWrites(StragglerProbes.NEW_WRITES_UNDO);
@@ -119,7 +121,9 @@ final class StragglersIT extends ShapeFixture {
                     sql,
                     row ->
                         row.getString(1)
-                            + (row.getMetaData().getColumnCount() > 1 ? " " + row.getString(2) : ""))
+                            + (row.getMetaData().getColumnCount() > 1
+                                ? " " + row.getString(2)
+                                : ""))
                 .stream()
                 .sorted()
                 .toList());
@@ -140,7 +144,8 @@ final class StragglersIT extends ShapeFixture {
     var _ = runProgram(database, "admin", "psql", "-v", "ON_ERROR_STOP=1", "-f", dump);
     try (SqlSession app = server.connect(database, "app")) {
       app.execute("SET search_path = " + NEW_PATH + "; RESET row_security");
-      app.execute(applyReusedName(StragglerProbes.NEW_WRITES_UNDO + ";" + StragglerProbes.NEW_WRITES));
+      app.execute(
+          applyReusedName(StragglerProbes.NEW_WRITES_UNDO + ";" + StragglerProbes.NEW_WRITES));
       app.execute("SET search_path = public");
       assertThat(app.queryTexts(OLD_ROWS)).isEqualTo(expectedRows);
       assertRefused(app, StragglerProbes.OLD_WRITES.getFirst(), CLOSED);
@@ -152,9 +157,7 @@ final class StragglersIT extends ShapeFixture {
   private void runNewWrites(String script) {
     getStraggler("app")
         .execute(
-            usesView
-                ? applyReusedName(script).replaceAll(" (t|labels) ", " $1_v2.$1 ")
-                : script);
+            usesView ? applyReusedName(script).replaceAll(" (t|labels) ", " $1_v2.$1 ") : script);
   }
 
   private String applyReusedName(String text) {

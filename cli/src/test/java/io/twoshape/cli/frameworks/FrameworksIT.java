@@ -101,7 +101,8 @@ final class FrameworksIT {
 
   private void assertOnlyWritesFail(OrmApplication oldVersion) throws IOException {
     String closed = "the old shape of this table is closed";
-    OrmApplication.Order row = new OrmApplication.Order(workload.getFirstRow().id(), "late", 1, 1, null);
+    OrmApplication.Order row =
+        new OrmApplication.Order(workload.getFirstRow().id(), "late", 1, 1, null);
     for (Action action : List.of(Action.RENAME, Action.INCREMENT)) {
       assertThatThrownBy(() -> oldVersion.runAction(action, row), "%s", action)
           .hasMessageContaining(closed);

@@ -16,8 +16,7 @@ import java.util.Optional;
  * catalog, because the table's owner may have done that already.
  */
 public record CleanupScript(SqlSession session, Table table) {
-  private static final String DROPPED_NAMES =
-      "SELECT twoshape.list_dropped_columns(?::regclass)";
+  private static final String DROPPED_NAMES = "SELECT twoshape.list_dropped_columns(?::regclass)";
 
   /** Returns an empty script unless the epoch's table is cleaned up, and the database's is not. */
   Script planScript() {

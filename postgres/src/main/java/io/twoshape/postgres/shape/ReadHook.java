@@ -40,8 +40,6 @@ final class ReadHook {
   /** The result is constant, as IMMUTABLE promises. */
   static String formatFunction(String schema, String statements) {
     return "CREATE OR REPLACE FUNCTION %s.check_read() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS %s;\n"
-        .formatted(
-            schema,
-            Sql.quoteText("BEGIN " + statements + " RETURN true; END"));
+        .formatted(schema, Sql.quoteText("BEGIN " + statements + " RETURN true; END"));
   }
 }

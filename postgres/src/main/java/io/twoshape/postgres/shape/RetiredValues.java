@@ -59,8 +59,7 @@ record RetiredValues(SqlSession session, ShapeLayout layout, ContractedNames nam
 
   private String formatTriggers(List<CatalogColumn> omitted) {
     StringBuilder script = new StringBuilder(new RetiredColumns(layout).formatStampAddition());
-    script.append(
-        "SELECT twoshape.drop_stamp_checks(%s);\n".formatted(layout.stored().formatId()));
+    script.append("SELECT twoshape.drop_stamp_checks(%s);\n".formatted(layout.stored().formatId()));
     for (CatalogColumn column : listOmissibleColumns()) {
       script.append(
           "SELECT twoshape.make_omissible(%s, %s);\n"
@@ -79,8 +78,8 @@ record RetiredValues(SqlSession session, ShapeLayout layout, ContractedNames nam
   }
 
   /**
-   * A row that changes its partition is inserted too, as is a copy. Either passes if its old columns
-   * match its stamp.
+   * A row that changes its partition is inserted too, as is a copy. Either passes if its old
+   * columns match its stamp.
    */
   private String formatInsertTrigger(List<CatalogColumn> omitted) {
     TableTriggers triggers = new TableTriggers(layout, getSchema());
@@ -117,8 +116,8 @@ record RetiredValues(SqlSession session, ShapeLayout layout, ContractedNames nam
   }
 
   /**
-   * Each write gets a new stamp. Otherwise the constraint would refuse an update of other columns in
-   * a row whose stamp is outdated, as after the rename of an enum's label.
+   * Each write gets a new stamp. Otherwise the constraint would refuse an update of other columns
+   * in a row whose stamp is outdated, as after the rename of an enum's label.
    */
   private String formatDerivationTrigger() {
     List<CatalogColumn> assignable = listAssignableColumns();

@@ -73,9 +73,7 @@ record TableTriggers(ShapeLayout layout, String schema) {
   String bindValue(StringBuilder script, CatalogColumn column, String value) {
     String call =
         "%s.get_value_%s()"
-            .formatted(
-                schema,
-                Hashing.murmur3_32_fixed().hashUnencodedChars(column.name()));
+            .formatted(schema, Hashing.murmur3_32_fixed().hashUnencodedChars(column.name()));
     script.append(
         "SELECT twoshape.run_script(format('CREATE FUNCTION %s RETURNS %%1$s RETURN CAST(%%2$s AS %%1$s)', twoshape.format_base_type(%s::regtype), %s));\n"
             .formatted(call, Sql.quoteText(column.type()), Sql.quoteText(value)));
