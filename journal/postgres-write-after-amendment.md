@@ -8,4 +8,4 @@
 
 **Fix:** In a later attempt, a trigger with `UPDATE OF` marks statements that assign a source. The targets stay only if they give that value.
 
-**Test:** `WriterShapeIT.writeOfTheStoredValueSurvivesAnAmendment`.
+**Reversed** for an assignment of the stored value, because [an unchanged save then lost a written value](postgres-amendment-reaches-old-shape-late.md).

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.RowProblem;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
@@ -117,6 +118,20 @@ final class RefinementRaceIT extends ShapeFixture {
       assertThat(errors.get(id).isEmpty() || row.equals(SPLIT)).as("refused row %d", id).isTrue();
     }
     assertThat(shard.verifyRows().mismatch()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the copy of a row that was loaded before its refinement")
+  void copyOfAnUnrefinedRowIsSplit() {
+    migrateTo(Phase.DUAL_SHAPE, TABLE, readAddressPlan());
+    newApp.execute(
+        "INSERT INTO public.t VALUES (1, ?); INSERT INTO t (id, %1$s) SELECT 2, %1$s FROM t"
+            .formatted(COLUMNS),
+        TEXT);
+    awaitRefinement();
+    assertThat(readRow(2))
+        .as("the copy of a row that was loaded before its refinement")
+        .isEqualTo(SPLIT);
   }
 
   @Test

@@ -1,0 +1,23 @@
+# A corrected `down` lost the client's value
+
+**Found by:** an independent tester.
+
+**Symptom:** The new version wrote 5,000 g, and a faulty plan stored 50 kg. After the amendment, and before conversion reached the row:
+
+1. The old version still read 50.
+2. Its save of the unchanged row made it 50,000 g.
+3. A rollback to baseline and a discard left 50 for good.
+
+**Cause:** The old shape is the stored column, which only conversion corrects. Any assignment of it counted as a change, and a rollback ends the conversion.
+
+**Fix of 2:** An assignment of the stored value is no change, as the manual says of every amendment. That reverses [an earlier fix](postgres-write-after-amendment.md): a deliberate `SET weight = 50` on such a row reads back as 5.
+The trigger sees the same row for both writes. Every ORM sends the first, and only a client that chooses exactly the faulty value sends the second. Failing both would stop the old version on those rows for as long as the conversion takes.
+
+**Fix of 3:** A later attempt leaves a record in `twoshape.bypassed_tables`. So a rollback to baseline is followed by the repair scan, and discard waits for it. That scan now updates only the rows whose old shape may lack a write.
+
+**Cost:** After an amendment or a second start, discard waits for one read of the table.
+
+**Still open: 1.** No view lies between the old version and its column, so the amendment could only be reported as active later, once those rows are converted. That was not built.
+The rollback waits for an active epoch, so a throttled or paused conversion would hold the operator's way out for hours. It needs a scan of its own, and a rollback that passes it.
+
+**Tests:** `WriterShapeIT.saveOfAnEarlierAttemptsSourceKeepsTheWrittenValue`, `RollbackRepairIT.discardWaitsForTheSourceThatAnAmendmentCorrects`, and the expected failure `UnconvertedRowIT.amendmentCorrectsTheOldShapeAtOnce`.
