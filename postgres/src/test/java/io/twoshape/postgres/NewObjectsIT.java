@@ -79,7 +79,7 @@ final class NewObjectsIT extends ShapeFixture {
     migrateTo(
         Phase.DUAL_SHAPE,
         "INSERT INTO t VALUES (1, NULL, 1), (101, NULL, 2)",
-        WIDENING_PLAN + "access: " + access);
+        WIDENING_PLAN + "waive: [{check: deferrable-constraint}]\naccess: " + access);
     assertThat(listObjects(Site.A))
         .filteredOn(text -> text.contains("_twoshape_"))
         .hasSize(7)

@@ -108,6 +108,21 @@ public enum Check {
       ERROR,
       "an insert that omits column %1$s would need a different value in each shape",
       "remove '%2$s' from the plan, or set 'access: view'"),
+  ACCESS_CLOCK_DEFAULT(
+      WARNING,
+      "until contract, an insert of the new version gets the default of column %1$s in that "
+          + "column's type, by the time zone of its session",
+      "set 'access: view' or, for a timestamp, waive this if every session has the plan's time zone"),
+  DEFERRABLE_CONSTRAINT(
+      WARNING,
+      "constraint %1$s of table %2$s is deferrable, but SET CONSTRAINTS misses its replacement "
+          + "until contract, and a unique one checks each row at once while it is built",
+      "name it in 'drop_dependents' and add it after contract, or waive this if no write relies on that"),
+  FOREIGN_KEY_ORDER(
+      WARNING,
+      "the replacement of foreign key %1$s would cascade after the check of %2$s, so a delete "
+          + "would fail if a row of table %3$s references its parent through both",
+      "run ALTER TABLE %3$s ALTER CONSTRAINT %2$s INITIALLY DEFERRED or, if no row does, waive this"),
   RESERVED_PREFIX(ERROR, "the prefix %1$s is reserved", "rename the columns that have it"),
   COLUMN_NAME_CONFLICT(
       ERROR, "the table has a column %1$s, and so has the new shape", "rename or drop the former"),

@@ -5,11 +5,13 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.twoshape.plan.TableDeclarations;
 import io.twoshape.plan.input.InvalidInputException;
+import io.twoshape.plan.operation.ChangeType;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.ObjectDeclaration;
 import io.twoshape.plan.operation.ObjectDeclaration.ObjectKind;
 import io.twoshape.plan.operation.SetPrimaryKey;
 import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
@@ -244,6 +246,20 @@ public final class NewObjects {
         .collect(Collectors.toSet());
   }
 
+  /** Returns a finding for each constraint whose replacement could refuse a valid write. */
+  List<Finding> listFindings() {
+    List<Dependent> replaced =
+        dependents.stream()
+            .filter(each -> each.kind() == ObjectKind.CONSTRAINT && each.isBuildable())
+            .filter(each -> findDeclaredReplacement(each).isPresent() || !isDropped(each))
+            .toList();
+    return Finding.queryFindings(
+        session,
+        Sql.loadScript("replacement-blockers"),
+        replaced.stream().map(Dependent::relationName).toList(),
+        replaced.stream().map(Dependent::name).toList());
+  }
+
   /** Returns a line for each dependent, which says what contract does with it. */
   List<String> describeDependents() {
     return dependents.stream()
@@ -355,28 +371,34 @@ public final class NewObjects {
     return "name it in the plan's 'replaces' or 'drop_dependents', or drop it once the old version is gone";
   }
 
-  /** Dropping all of its columns states the intent to drop it. */
   private Optional<String> findPlannedEnd(Dependent dependent) {
     if (dependent.keyAdoption() != null) {
       return Optional.empty();
     }
+    return findDeclaredReplacement(dependent)
+        .map(each -> " is replaced by the plan's " + each.name() + ".")
+        .or(() -> Optional.of(" is dropped at contract.").filter(_ -> isDropped(dependent)));
+  }
+
+  private Optional<ObjectDeclaration> findDeclaredReplacement(Dependent dependent) {
+    return declarations.objects().stream()
+        .filter(
+            each ->
+                each.name().equals(dependent.name())
+                    || each.replacedNames().contains(dependent.name()))
+        .findFirst();
+  }
+
+  /** Dropping all of its columns states the intent to drop it. */
+  private boolean isDropped(Dependent dependent) {
     List<String> droppedNames =
         layout.plan().operations().stream()
             .filter(operation -> operation.getTargets().isEmpty())
             .flatMap(operation -> layout.listSources(operation).stream())
             .map(CatalogColumn::name)
             .toList();
-    boolean isDropped =
-        declarations.droppedNames().contains(dependent.name())
-            || droppedNames.containsAll(dependent.columnNames());
-    return declarations.objects().stream()
-        .filter(
-            each ->
-                each.name().equals(dependent.name())
-                    || each.replacedNames().contains(dependent.name()))
-        .findFirst()
-        .map(each -> " is replaced by the plan's " + each.name() + ".")
-        .or(() -> isDropped ? Optional.of(" is dropped at contract.") : Optional.empty());
+    return declarations.droppedNames().contains(dependent.name())
+        || droppedNames.containsAll(dependent.columnNames());
   }
 
   /**
@@ -405,7 +427,44 @@ public final class NewObjects {
                 parentKey.orElse(null)))
         .filter(_ -> dependent.isBuildable() && names.containsAll(dependent.columnNames()))
         .filter(_ -> findPlannedEnd(dependent).isEmpty())
-        .filter(definition -> findCompilationError(definition).isEmpty());
+        .filter(definition -> findCompilationError(definition).isEmpty())
+        .filter(definition -> !dependsOnTimeZone(dependent, definition));
+  }
+
+  /**
+   * PostgreSQL compares a value that has gained or lost its zone with another one in the session's
+   * zone. It rejects that in an index, so a check is compiled as the predicate of one.
+   */
+  private boolean dependsOnTimeZone(Dependent dependent, Definition derived) {
+    Set<String> zones = listTimeZones(layout, dependent.columnNames());
+    if (dependent.isForeignKey()) {
+      ParentKey key = derived.parentKey();
+      return !zones.equals(
+          key == null
+              ? Set.of()
+              : listTimeZones(key.reference().parent(), key.reference().columnNames()));
+    }
+    String text = derived.text();
+    return !zones.isEmpty()
+        && text.startsWith("CHECK ")
+        && findCompilationError(
+                new Definition(
+                    derived.name(),
+                    dependent,
+                    ObjectKind.INDEX,
+                    "((1)) WHERE " + text.substring(text.indexOf('('), text.lastIndexOf(')') + 1),
+                    derived.columns(),
+                    derived.storedNames(),
+                    null))
+            .isPresent();
+  }
+
+  /** Returns each time_zone with which the plan converts one of the table's {@code columnNames}. */
+  private static Set<String> listTimeZones(ShapeLayout table, List<String> columnNames) {
+    return table.plan().listOperations(ChangeType.class).stream()
+        .filter(change -> columnNames.contains(table.listSources(change).getFirst().name()))
+        .flatMap(change -> change.findTimeZone().stream())
+        .collect(Collectors.toSet());
   }
 
   private Definition defineDeclared(ObjectDeclaration declaration) {

@@ -24,6 +24,7 @@ interface OperationSteps {
         .forEach(name -> steps.add(new NotNullChange(layout, name)));
     steps.add(new ForeignKeyGuard(layout));
     steps.add(new NullInsertCheck(layout));
+    steps.add(new DefaultAssignments(layout));
     steps.addAll(IntegerWidening.listWidenings(layout));
     layout
         .plan()

@@ -79,6 +79,11 @@ public record PlanDryRun(SqlSession session, ShapeLayout layout, List<ShapeLayou
     // The other findings include a table that the role may not read.
     if (findings.stream().allMatch(finding -> finding.check().getSeverity() == Severity.WARNING)) {
       findings.addAll(new ConversionChecks(layout).listExpiredChecks(session));
+      findings.addAll(new NewObjects(session, layout, planLayouts).listFindings());
+      ClockDefaultCheck clockDefaults = new ClockDefaultCheck(layout);
+      if (!clockDefaults.listCandidates().isEmpty()) {
+        findings.addAll(callWithDriverSchema(() -> clockDefaults.listFindings(session)));
+      }
     }
     return findings;
   }

@@ -38,7 +38,9 @@ record StoredWriteGuard(ShapeLayout layout) {
             "stored_write",
             targets,
             "CASE WHEN %s THEN set_config(%s, 'on', true) = 'on' END"
-                .formatted(formatChangeCondition(targets), FLAG),
+                .formatted(
+                    formatChangeCondition(targets) + " AND " + formatClientCondition(targets),
+                    FLAG),
             function)
         + formatTrigger(
             "stored_write_exemption",
@@ -72,6 +74,15 @@ record StoredWriteGuard(ShapeLayout layout) {
             + " AND NOT "
             + TranslationFunctions.formatDifference(layout.stored().key(), "NEW", "OLD")
         : condition;
+  }
+
+  /**
+   * A foreign key's action runs between the functions of two rows of the statement that causes it,
+   * so the second row would take the action's flag for its own.
+   */
+  private static String formatClientCondition(List<CatalogColumn> targets) {
+    return "(pg_trigger_depth() = 0 OR NOT twoshape.has_foreign_key_action(NEW.tableoid, ARRAY[%s]::name[]))"
+        .formatted(Sql.formatList(targets, target -> Sql.quoteText(target.name())));
   }
 
   private static String formatNameIfChanged(CatalogColumn column) {

@@ -152,7 +152,7 @@ record TableTriggers(ShapeLayout layout, String schema) {
                     ? new TableReplacement(layout).formatWriteCheck()
                         + counters.formatStatementCount()
                     : "")
-            : "");
+            : new StatementCounter(layout).formatFunction());
   }
 
   private static String formatViewFunctions(
@@ -192,7 +192,7 @@ record TableTriggers(ShapeLayout layout, String schema) {
   }
 
   private String formatCountTrigger(String relation, String argument) {
-    return !layout.usesView()
+    return !layout.usesView() && !new StatementCounter(layout).isNeeded()
         ? ""
         : """
         CREATE OR REPLACE TRIGGER twoshape_count BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s

@@ -153,7 +153,7 @@ record TableWrites(ShapeLayout layout, Translation translation) {
   }
 
   /** The owner may have changed a source's default since the trigger was generated. */
-  private String formatUnchangedDefaultCondition() {
+  String formatUnchangedDefaultCondition() {
     return translation.sources().stream()
         .map(
             source ->

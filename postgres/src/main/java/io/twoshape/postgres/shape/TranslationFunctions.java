@@ -2,6 +2,7 @@ package io.twoshape.postgres.shape;
 
 import com.google.common.collect.Streams;
 import io.twoshape.plan.operation.Direction;
+import io.twoshape.plan.operation.Transform;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
 import java.util.List;
@@ -78,11 +79,29 @@ public record TranslationFunctions(String schema, Translation translation) {
                 """
                     .formatted(
                         formatName(prefix, index),
-                        translation.formatParameters(direction),
+                        widenSources().formatParameters(direction),
                         translation.getOutputs(direction).get((int) index).type(),
                         expression,
                         Sql.quoteText(formatName(prefix, index))))
         .collect(Collectors.joining());
+  }
+
+  /** CEL reads every integer as a bigint. A default can then pass one that its column rejects. */
+  private Translation widenSources() {
+    return new Translation(
+        translation.index(),
+        translation.operation(),
+        translation.sources().stream()
+            .map(
+                source ->
+                    translation.operation() instanceof Transform
+                            && source.type().matches("smallint|integer")
+                        ? new CatalogColumn(
+                            source.name(), "bigint", source.nullable(), source.defaultValue())
+                        : source)
+            .toList(),
+        translation.targets(),
+        translation.origin());
   }
 
   /** Returns a script that fails if an expression of the created functions has read the clock. */

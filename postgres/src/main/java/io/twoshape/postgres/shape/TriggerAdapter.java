@@ -77,7 +77,10 @@ record TriggerAdapter(ShapeLayout layout, ReplaceDependents operation) {
             stamp.formatUntranslatedInsert(translation, "NEW"),
             layout.usesView()
                 ? "false"
-                : TableWrites.formatSuppliedCondition(translation.sources()),
+                : "(%s AND %s)"
+                    .formatted(
+                        TableWrites.formatSuppliedCondition(translation.sources()),
+                        new TableWrites(layout, translation).formatUnchangedDefaultCondition()),
             createFunctions(translation).formatAssignments(Direction.DOWN, "NEW", "NEW"));
   }
 

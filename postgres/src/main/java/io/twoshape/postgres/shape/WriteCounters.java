@@ -1,18 +1,20 @@
 package io.twoshape.postgres.shape;
 
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.operation.ReplaceDependents;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Generates the triggers that count each shape's writes, by scanning an empty table. A session
  * counts once until it reports its statistics, about every second, so most rows need one test.
  */
 record WriteCounters(ShapeLayout layout) {
-  private static final String SOURCE = "twoshape.source_writes";
-  private static final String TARGET = "twoshape.target_writes";
+  static final String SOURCE = "twoshape.source_writes";
+  static final String TARGET = "twoshape.target_writes";
 
   /** The triggers sort after the guard that undoes an old-shape assignment of the targets. */
   String formatTriggers() {
@@ -91,17 +93,38 @@ record WriteCounters(ShapeLayout layout) {
 
   /** A rollback replaces this function without the table's lock. */
   static String formatFunction(Table table, boolean counts) {
-    String statements =
-        """
-        IF %s THEN
-          IF is_target THEN PERFORM FROM %s; ELSE PERFORM FROM %s; END IF;
-        END IF;
-        """
-            .formatted(TableTriggers.APPLICATION_CONDITION, TARGET, SOURCE);
     return "CREATE OR REPLACE FUNCTION %s.count_use(is_target boolean) RETURNS boolean LANGUAGE plpgsql AS %s;\n"
         .formatted(
             ShapeLayout.formatFunctionSchema(table),
-            Sql.quoteText("BEGIN " + (counts ? statements : "") + " RETURN true; END"));
+            Sql.quoteText("BEGIN " + (counts ? formatScans(table) : "") + " RETURN true; END"));
+  }
+
+  /** The functions that contract replaces write the old columns for both versions. */
+  private static String formatScans(Table table) {
+    List<String> functions =
+        ShapeLayout.restorePlan(table).listOperations(ReplaceDependents.class).stream()
+            .flatMap(operation -> operation.listNames("functions").stream())
+            .map(name -> name.substring(name.indexOf('.') + 1))
+            .toList();
+    return """
+        IF %s THEN
+          IF is_target THEN PERFORM FROM %s; %s PERFORM FROM %s; END IF;
+        END IF;
+        """
+        .formatted(
+            TableTriggers.APPLICATION_CONDITION,
+            TARGET,
+            functions.isEmpty()
+                ? "ELSE"
+                : "ELSIF NOT twoshape.is_called_by(" + formatNamePattern(functions) + ") THEN",
+            SOURCE);
+  }
+
+  /** Returns an expression for a regular expression that matches any of {@code names}. */
+  static String formatNamePattern(List<String> names) {
+    return names.stream()
+        .map(name -> "twoshape.format_name_pattern(" + Sql.quoteText(name) + ")")
+        .collect(Collectors.joining(" || '|' || "));
   }
 
   /** Returns an expression that counts a write, and is true. */
@@ -149,9 +172,9 @@ record WriteCounters(ShapeLayout layout) {
         """
         ELSIF TG_OP IN (%1$s) AND %2$s THEN
           IF NOT has_schema_privilege(to_regnamespace(%3$s), 'USAGE') THEN
-            PERFORM FROM %5$s;
+            %5$s
           ELSIF TG_NARGS > 0 OR NOT twoshape.has_write_lock(%4$s) THEN
-            PERFORM FROM %5$s;
+            %5$s
           END IF;
         """
             .formatted(
@@ -159,7 +182,7 @@ record WriteCounters(ShapeLayout layout) {
                 formatUncounted(SOURCE),
                 Sql.quoteText(Sql.quoteName(layout.getViewSchema())),
                 Sql.quoteText(layout.quoteViewName()),
-                SOURCE);
+                formatCount(false));
     return """
         IF TG_NARGS = 0 AND TG_OP <> 'TRUNCATE' AND %s THEN
           IF %s THEN PERFORM FROM %s; END IF;
@@ -182,7 +205,7 @@ record WriteCounters(ShapeLayout layout) {
     return "PERFORM " + formatCountCall(layout, isTarget) + ";";
   }
 
-  private static String formatUncounted(String counter) {
+  static String formatUncounted(String counter) {
     return "pg_stat_get_xact_numscans('" + counter + "'::regclass) = 0";
   }
 }

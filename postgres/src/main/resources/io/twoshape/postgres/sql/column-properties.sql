@@ -26,6 +26,35 @@ BEGIN
   RETURN plan #>> '{0, Plan, Output, 0}';
 END $$;
 
+-- Returns the column's default without its implicit cast, and the type that it then has. Both are null if it has none.
+CREATE OR REPLACE FUNCTION twoshape.describe_default(
+  table_id regclass, column_name name, OUT default_text text, OUT default_type regtype
+) LANGUAGE plpgsql AS $$
+BEGIN
+  SELECT pg_get_expr(adbin, 0) INTO default_text
+  FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+  WHERE attrelid = table_id AND attname = column_name;
+  IF FOUND THEN
+    default_type := twoshape.get_expression_type(default_text);
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.get_expression_type(expression text) RETURNS regtype LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  type_id regtype;
+BEGIN
+  EXECUTE format('SELECT pg_typeof(CASE WHEN false THEN %s END)', expression) INTO type_id;
+  RETURN type_id;
+END $$;
+
+-- Returns the timestamptz that the column's default is, or that it converts to the session's time zone. Otherwise null.
+CREATE OR REPLACE FUNCTION twoshape.find_zoned_default(table_id regclass, column_name name) RETURNS text LANGUAGE sql AS $$
+  SELECT expression FROM twoshape.describe_default(table_id, column_name), coalesce(
+    substring(default_text FROM '^\((.*)\)::timestamp(?:\(\d\))? without time zone$'),
+    regexp_replace(default_text, '^LOCALTIMESTAMP\M', 'CURRENT_TIMESTAMP')) AS expression
+  WHERE twoshape.get_expression_type(expression) = 'timestamptz'::regtype
+$$;
+
 -- PostgreSQL converts nextval() or now() to the source's type. If the inlined translation converts it back, this
 -- removes both conversions. They would keep the old type's range, or shift the time by the session's time zone.
 CREATE OR REPLACE FUNCTION twoshape.remove_round_trip(inlined text, table_id regclass, source_name name)
@@ -36,23 +65,22 @@ DECLARE
   source_type regtype;
   converted_text text;
 BEGIN
-  SELECT pg_get_expr(adbin, 0), atttypid INTO default_text, source_type
-  FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+  SELECT described.*, atttypid INTO default_text, default_type, source_type
+  FROM twoshape.describe_default(table_id, source_name) AS described, pg_attribute
   WHERE attrelid = table_id AND attname = source_name;
-  IF NOT FOUND THEN
+  IF default_text IS NULL THEN
     RETURN inlined;
   END IF;
-  EXECUTE format('SELECT pg_typeof(CASE WHEN false THEN %s END)', default_text) INTO default_type;
   SELECT twoshape.inline_expression(arguments) INTO converted_text
   FROM twoshape.list_default_arguments(table_id, ARRAY[source_name]);
   IF default_type = 'int8'::regtype AND source_type = ANY ('{int2, int4}'::regtype[]) THEN
     -- The text omits an implicit cast at its top level.
     RETURN CASE WHEN inlined = converted_text THEN default_text
                 ELSE replace(inlined, format('(%s)::bigint', converted_text), format('(%s)', default_text)) END;
-  ELSIF default_type = 'timestamptz'::regtype AND source_type = 'timestamp'::regtype
+  ELSIF source_type = 'timestamp'::regtype
     AND replace(inlined, converted_text, '') ~ '^(\( AT TIME ZONE ''[^'']*''::text\)|timezone\(''[^'']*''::text, \))$'
   THEN
-    RETURN default_text;
+    RETURN coalesce(twoshape.find_zoned_default(table_id, source_name), inlined);
   END IF;
   RETURN inlined;
 END $$;
@@ -67,6 +95,7 @@ DECLARE
   call_text text;
   is_constant boolean;
   source_name name;
+  default_text text;
   type_id regtype := (SELECT prorettype FROM pg_proc WHERE oid = function_id);
   result text;
 BEGIN
@@ -75,6 +104,15 @@ BEGIN
   IF call_text IS NULL THEN
     RETURN NULL;
   ELSIF NOT is_constant THEN
+    -- A bigint parameter takes nextval() without the range of its column.
+    FOR source_name, default_text IN
+      SELECT name, described.default_text
+      FROM pg_proc, unnest(source_names, proargtypes::oid[]) AS parameters (name, parameter_type),
+        twoshape.describe_default(table_id, name) AS described
+      WHERE oid = function_id AND parameter_type = 'int8'::regtype AND default_type = 'int8'::regtype
+    LOOP
+      call_text := replace(call_text, (twoshape.list_default_arguments(table_id, ARRAY[source_name])).arguments, default_text);
+    END LOOP;
     result := twoshape.inline_expression(call_text);
     FOREACH source_name IN ARRAY source_names LOOP
       result := twoshape.remove_round_trip(result, table_id, source_name);

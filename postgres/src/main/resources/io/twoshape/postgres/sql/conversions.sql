@@ -130,14 +130,12 @@ CREATE OR REPLACE FUNCTION twoshape.find_kept_default(
   table_id regclass, column_name name, new_type regtype, has_time_zone boolean
 ) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET TimeZone = 'UTC' SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
-DECLARE
-  default_text text := (
-    SELECT pg_get_expr(adbin, 0) FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-    WHERE attrelid = table_id AND attname = column_name);
-  default_type regtype;
 BEGIN
-  EXECUTE format('SELECT pg_typeof(CASE WHEN false THEN %s END)', coalesce(default_text, 'NULL')) INTO default_type;
-  RETURN CASE WHEN default_type = new_type OR NOT has_time_zone AND EXISTS (
-    SELECT FROM pg_cast WHERE castsource = default_type AND casttarget = new_type AND castcontext <> 'e')
-  THEN default_text END;
+  RETURN (
+    SELECT CASE
+      WHEN default_type = new_type OR NOT has_time_zone AND EXISTS (
+        SELECT FROM pg_cast WHERE castsource = default_type AND casttarget = new_type AND castcontext <> 'e')
+      THEN default_text
+      WHEN new_type = 'timestamptz'::regtype THEN twoshape.find_zoned_default(table_id, column_name) END
+    FROM twoshape.describe_default(table_id, column_name));
 END $$;

@@ -49,6 +49,8 @@ ${shapes}
 
 ${row-stamp}
 
+${statement-text}
+
 ${stamp-upgrade}
 
 ${shape-upgrade}
