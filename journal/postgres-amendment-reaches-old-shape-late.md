@@ -18,6 +18,6 @@ The trigger sees the same row for both writes. Every ORM sends the first, and on
 **Cost:** After an amendment or a second start, discard waits for one read of the table.
 
 **Still open: 1.** No view lies between the old version and its column, so the amendment could only be reported as active later, once those rows are converted. That was not built.
-The rollback waits for an active epoch, so a throttled or paused conversion would hold the operator's way out for hours. It needs a scan of its own, and a rollback that passes it.
+Waiting for the whole conversion would keep `migrate amend` pending for hours. It needs the repair scan in expand, with a pace of its own, and a report of its end in the shard's status.
 
 **Tests:** `WriterShapeIT.saveOfAnEarlierAttemptsSourceKeepsTheWrittenValue`, `RollbackRepairIT.discardWaitsForTheSourceThatAnAmendmentCorrects`, and the expected failure `UnconvertedRowIT.amendmentCorrectsTheOldShapeAtOnce`.

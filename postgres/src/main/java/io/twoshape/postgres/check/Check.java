@@ -37,6 +37,10 @@ public enum Check {
           + "relies on the order then uses another column, without an error",
       "name the columns in each such statement of the applications"),
   GENERATED_COLUMN(ERROR, "column %1$s is generated", "drop its expression first"),
+  LATE_KEY(
+      ERROR,
+      "%2$s gives column %1$s of the primary key its value after the write is translated",
+      "compute it in a BEFORE trigger whose name starts with an ASCII letter"),
   COLUMN_PRIVILEGES(
       ERROR, "column %1$s has privileges of its own", "grant them on the table instead"),
   PARTIAL_SELECT_PRIVILEGE(
