@@ -139,6 +139,16 @@ final class PhaseChangeIT extends ShapeFixture {
   }
 
   @Test
+  void tableThatIsDroppedAndCreatedAgainIsReported() {
+    owner.execute("DROP TABLE t CASCADE; " + WEIGHT_TABLE);
+    awaitProblem("table t or all of its triggers were dropped");
+    shard.rollBackTo(Phase.BASELINE);
+    discardShape();
+    shard.awaitNoProblem();
+    assertThat(owner.queryTexts("SELECT t::text FROM t")).containsExactly("(1,5,)");
+  }
+
+  @Test
   void columnGrantDoesNotBlockContract() {
     owner.execute("REVOKE SELECT ON t FROM app; GRANT SELECT (id) ON t TO app");
     shard.advanceTo(Phase.CONTRACT);
