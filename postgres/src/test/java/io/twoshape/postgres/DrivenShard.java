@@ -403,6 +403,7 @@ final class DrivenShard implements AutoCloseable {
         return;
       }
       LOG.warn("attempt {} of a seal was refused: {}", attempt, refusal.get(), new Throwable());
+      assertThat(refusal.get()).contains("since they were compared");
       assertThat(attempt).as("attempts of a seal: %s", refusal.get()).isLessThan(SEAL_COUNT_MAX);
       applyTransition(new Transition.Abort());
     }

@@ -31,15 +31,17 @@ final class ForeignPoolIT {
         "; version 91\nshard0 = host=127.0.0.1 port=%s dbname='%s'\n"
             .formatted(server.port, other.database()));
     pooler.restart();
-    assertThat(queryDatabase()).isEqualTo(other.database());
+    await().atMost(TIMEOUT).ignoreExceptions().until(this::queryDatabase, other.database()::equals);
   }
 
   @Test
   void poolOfAnotherClusterLeadsToTheShardOrNowhere() throws Exception {
     DatabaseUrl missing = server.createUrl("missing", "twoshape");
     try (PoolRouter _ = pooler.startRouter(new Shard("real", 0, Map.of(Site.A, missing)))) {
-      await().atMost(TIMEOUT).untilAsserted(() -> assertThatThrownBy(this::queryDatabase));
-      assertThat(pooler.getPoolFile()).content().doesNotContain(other.database());
+      await().atMost(TIMEOUT).untilAsserted(() -> {
+        assertThat(pooler.getPoolFile()).content().doesNotContain(other.database());
+        assertThatThrownBy(this::queryDatabase);
+      });
     }
     assertPoolLeadsToSource(Map.of(Site.A, source));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,6 +33,13 @@ final class MoveCommitRaceIT {
       END $$
       """;
 
+  private static final String DEFERRING_TRIGGER =
+      """
+      CREATE TABLE checks (id int PRIMARY KEY);
+      CREATE FUNCTION defer_constraints() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL DEFERRED; RETURN NULL; END';
+      CREATE CONSTRAINT TRIGGER defer_constraints AFTER INSERT ON checks INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION defer_constraints();
+      """;
+
   private final TestServer serverA = TestServer.create();
   private final DrivenShard shard = new DrivenShard(serverA, TestServer.getShared(Site.B));
   private final MoveFixture move = new MoveFixture(shard);
@@ -39,6 +47,7 @@ final class MoveCommitRaceIT {
   MoveCommitRaceIT() throws Exception {
     shard.createTables(
         MoveFixture.NOTES
+            + DEFERRING_TRIGGER
             + "CREATE FUNCTION check_now() RETURNS void LANGUAGE sql AS 'SET CONSTRAINTS ALL IMMEDIATE'");
     move.prepareCutover();
     shard.holdGates(MoveFixture.CUTOVER);
@@ -72,6 +81,22 @@ final class MoveCommitRaceIT {
   @Test
   void commitThatResemblesSetConstraintsAppliesOnlyIfItIsAnswered() throws Exception {
     assertCommitAppliesOnlyIfAnswered("INSERT INTO notes VALUES (10)", "COMMIT /* constraints */");
+  }
+
+  @Test
+  @ExpectedFailure("the rows of a commit whose error is")
+  void commitAfterSetConstraintsInReadOnlyModeAppliesOnlyIfItIsAnswered() throws Exception {
+    assertCommitAppliesOnlyIfAnswered(
+        "INSERT INTO notes VALUES (11); SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE",
+        "COMMIT");
+  }
+
+  @Test
+  @ExpectedFailure("the locks that would block a seal before the commit")
+  void triggerThatDefersConstraintsDoesNotBlockASeal() throws Exception {
+    assertCommitAppliesOnlyIfAnswered(
+        "INSERT INTO checks VALUES (1); RESET ALL; INSERT INTO notes VALUES (12); SET CONSTRAINTS ALL IMMEDIATE",
+        "COMMIT");
   }
 
   @ParameterizedTest

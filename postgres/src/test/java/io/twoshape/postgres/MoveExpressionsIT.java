@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
@@ -80,7 +81,8 @@ final class MoveExpressionsIT {
   }
 
   @Test
-  void domainCheckOfALargeTableIsRestoredAfterAStreamError() {
+  @ExpectedFailure("VALUE <= now.*NOT VALID")
+  void domainCheckOfALargeTableIsValidAfterAStreamError() {
     createLargeTableWithDomain();
     move.prepareCutover();
     // StreamMonitor runs these scripts once the stream keeps failing.
@@ -93,11 +95,12 @@ final class MoveExpressionsIT {
           .forEach(script -> standby.execute("SELECT twoshape.run_script(?)", script));
     }
     shard.startNextTerm();
-    assertThat(endMoveAndReadDomainCheck()).startsWith(DOMAIN_CHECK);
+    assertThat(endMoveAndReadDomainCheck()).isEqualTo(DOMAIN_CHECK);
   }
 
   @Test
-  void checkOfADomainInAnArrayAndACompositeColumnIsRestoredAfterACopyError() {
+  @ExpectedFailure("VALUE <= now.*NOT VALID")
+  void checkOfADomainInAnArrayAndACompositeColumnIsValidAfterACopyError() {
     shard.createTables(
         NOTES
             + """
@@ -106,7 +109,7 @@ final class MoveExpressionsIT {
             CREATE DOMAIN deadline AS timestamptz CHECK (VALUE >= now()); CREATE TABLE offers (due deadline PRIMARY KEY); INSERT INTO offers VALUES (now())
             """);
     move.prepareCutover();
-    assertThat(endMoveAndReadDomainCheck()).startsWith(DOMAIN_CHECK);
+    assertThat(endMoveAndReadDomainCheck()).isEqualTo(DOMAIN_CHECK);
   }
 
   private void createLargeTableWithDomain() {

@@ -146,7 +146,9 @@ final class PostgresConnectionsIT {
                   texts.addAll(
                       queryAsAdmin(serverB, "SELECT query_start || query " + CONNECTING_SESSIONS)));
       texts.addAll(queryAsAdmin(serverB, "SELECT query FROM pg_stat_activity WHERE query <> ''"));
-      runAsAdmin(serverB, "SELECT " + function + "(pid) " + CONNECTING_SESSIONS);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> queryAsAdmin(serverB, "SELECT " + function + "(pid) " + CONNECTING_SESSIONS).contains("t"));
       runCommand("migrate status", Map.of(), 0);
     }
     proxy.healPartition();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.TestServer;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.Sql;
@@ -133,6 +134,18 @@ final class CatalogComparisonIT {
             });
     assertThat(CatalogComparison.listDifferences(updated, target))
         .containsExactly("the version of extension citext");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting actual not to be empty")
+  void differenceInAColumnsStorageIsNamed() {
+    assertThat(
+            target.<List<String>>callAndRollBack(
+                () -> {
+                  runAsOwner(target, "ALTER TABLE notes ALTER note SET STORAGE EXTERNAL");
+                  return CatalogComparison.listDifferences(expected, target);
+                }))
+        .isNotEmpty();
   }
 
   private List<String> readHash() {

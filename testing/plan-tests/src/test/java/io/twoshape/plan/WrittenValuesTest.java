@@ -8,6 +8,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.schema.Migration.Stage;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.plan.input.InvalidInputException;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -381,6 +382,17 @@ class WrittenValuesTest {
     assertThat(row.findProblem(RowProblem.FAILED)).contains("cannot translate [dollars]");
     assertThatThrownBy(() -> row.patchRow("v1", "{'dollars':-6}"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.TRANSLATION_FAILED);
+  }
+
+  @Test
+  @ExpectedFailure("cannot translate \\[dollars\\]")
+  void rowThatNoPlanTranslatesIsReadableInTheNewShape() {
+    StoredRow row =
+        new StoredRow(parseTable("dollars integer, note text"))
+            .putRow("v1", "{'dollars':-5,'note':'refund'}")
+            .runPlan(CENTS.replace("dollars * 100", "int(uint(dollars))"));
+
+    assertThat(row.readRow("v2").get("note")).isEqualTo("refund");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.protocol.Result;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.store.state.ShardChange;
@@ -80,11 +81,13 @@ final class ClockSkewScheduleTest extends ScriptedCluster {
 
   @Test
   void correctedClocksOfAWholeSiteExpireNoNewSession() {
-    jumpStoreClocks(Duration.ofSeconds(20), Site.A);
-    writeInNewSessions(fastClient, SESSION_COUNT);
-    jumpStoreClocks(Duration.ofSeconds(-20), Site.A);
+    assertWritableAfterCorrection(Site.A);
+  }
 
-    assertThat(writeInNewSessions(client, 1)).hasOnlyElementsOfType(Result.Written.class);
+  @Test
+  @ExpectedFailure("the request id has expired")
+  void correctedClocksOfBothSitesExpireNoNewSession() {
+    assertWritableAfterCorrection(Site.values());
   }
 
   @Test
@@ -110,6 +113,14 @@ final class ClockSkewScheduleTest extends ScriptedCluster {
 
     assertThat(writeInNewSessions(client, SESSION_COUNT))
         .hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  private void assertWritableAfterCorrection(Site... sites) {
+    jumpStoreClocks(Duration.ofSeconds(20), sites);
+    writeInNewSessions(fastClient, SESSION_COUNT);
+    jumpStoreClocks(Duration.ofSeconds(-20), sites);
+
+    assertThat(writeInNewSessions(client, 1)).hasOnlyElementsOfType(Result.Written.class);
   }
 
   private void jumpStoreClocks(Duration offset, Site... sites) {

@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import java.time.Duration;
@@ -53,6 +54,14 @@ class SlowDiskScheduleTest extends ScriptedCluster {
   @Test
   void storeNodesWithFsyncsBelowOneSecondKeepTheBound() {
     rollBackFromSlowDisks(getStoreNodes(Site.B), 900, true);
+
+    assertWritesCompleteWithin(2000);
+  }
+
+  @Test
+  @ExpectedFailure("simulated microseconds")
+  void slowStoreAndControlNodesKeepTheBound() {
+    rollBackFromSlowDisks(cluster.getNodes(Site.B), 1100, true);
 
     assertWritesCompleteWithin(2000);
   }
