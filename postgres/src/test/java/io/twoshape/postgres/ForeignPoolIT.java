@@ -38,10 +38,13 @@ final class ForeignPoolIT {
   void poolOfAnotherClusterLeadsToTheShardOrNowhere() throws Exception {
     DatabaseUrl missing = server.createUrl("missing", "twoshape");
     try (PoolRouter _ = pooler.startRouter(new Shard("real", 0, Map.of(Site.A, missing)))) {
-      await().atMost(TIMEOUT).untilAsserted(() -> {
-        assertThat(pooler.getPoolFile()).content().doesNotContain(other.database());
-        assertThatThrownBy(this::queryDatabase);
-      });
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                assertThat(pooler.getPoolFile()).content().doesNotContain(other.database());
+                assertThatThrownBy(this::queryDatabase);
+              });
     }
     assertPoolLeadsToSource(Map.of(Site.A, source));
   }

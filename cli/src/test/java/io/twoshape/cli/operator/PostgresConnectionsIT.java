@@ -148,7 +148,10 @@ final class PostgresConnectionsIT {
       texts.addAll(queryAsAdmin(serverB, "SELECT query FROM pg_stat_activity WHERE query <> ''"));
       await()
           .atMost(TestCluster.TIMEOUT)
-          .until(() -> queryAsAdmin(serverB, "SELECT " + function + "(pid) " + CONNECTING_SESSIONS).contains("t"));
+          .until(
+              () ->
+                  queryAsAdmin(serverB, "SELECT " + function + "(pid) " + CONNECTING_SESSIONS)
+                      .contains("t"));
       runCommand("migrate status", Map.of(), 0);
     }
     proxy.healPartition();
