@@ -156,7 +156,7 @@ final class PostgresPromotionIT {
     awaitFence(Site.A);
     assertLostWritesAreExported(Site.A, output, lossTime);
     cluster.runCommand("migrate advance --to contract --force --yes");
-    runSql(Site.B, DATABASES.getLast(), "app", "SELECT remark FROM public.commits");
+    runSql(Site.B, DATABASES.getLast(), "app", "SELECT remark FROM commits_v2.commits");
   }
 
   @Test
@@ -241,7 +241,8 @@ final class PostgresPromotionIT {
     String output = promoteSite(Site.A);
 
     assertThat(output).contains("in phase " + Phase.CONTRACT);
-    assertThatThrownBy(() -> insertValue(Site.A, "note", "refused")).hasMessageContaining("note");
+    assertThatThrownBy(() -> insertValue(Site.A, "note", "refused"))
+        .hasMessageContaining("the old shape of this table is closed");
     insertValue(Site.A, "remark", "new at a");
     cluster.runCommand("migrate cleanup --yes");
     awaitWrites(Site.A, Instant.now());
