@@ -23,6 +23,8 @@ abstract class Format3Fixture extends ShapeFixture {
       CleanupDumpIT.ADDRESS_DDL
           + ", DROP weight, ADD grams bigint, ADD tag bigint DEFAULT '0'::bigint";
 
+  static final String IS_REGENERATED =
+      "obj_description('twoshape_table_1'::regnamespace, 'pg_namespace') LIKE '%-4'";
   static final String READ_ROWS =
       "SELECT concat_ws('|', id, grams, street, unit, city, tag) FROM t ORDER BY id";
   static final String CONVERTED_ROW = "1|5000|1 Elm St|Boston|0";

@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,23 @@ final class Format3MoveUpgradeIT extends Format3Fixture {
           shard.applyTransition(MoveFixture.CUTOVER);
         });
     finishMove(hasQueuedRow);
+  }
+
+  /** The standby then regenerates its triggers by itself, before the primary's script arrives. */
+  @Test
+  void streamContinuesWhileOnlyTheStandbyIsUpgraded() throws Exception {
+    restoreMove("disabled");
+    try (SqlSession holder = shard.connect(Site.B, "admin", "public");
+        SqlSession standby = shard.connect(Site.A, "admin", "public")) {
+      holder.execute("BEGIN; TABLE twoshape.control");
+      shard.startNextTerm();
+      shard.waitUntil(() -> standby.queryBoolean("SELECT " + IS_REGENERATED));
+      writeRow();
+      shard.waitUntil(() -> readRows(Site.A).contains(WRITTEN_ROW));
+      holder.execute("COMMIT");
+    }
+    shard.awaitEpoch(Site.B);
+    finishMove(false);
   }
 
   private void startUpgradedDriver() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table change that release 0.4.0 began continues in this release. */
 final class Format3UpgradeIT extends Format3Fixture {
-  private static final String IS_REGENERATED =
-      "obj_description('twoshape_table_1'::regnamespace, 'pg_namespace') LIKE '%-4'";
-
   Format3UpgradeIT() throws Exception {}
 
   @ParameterizedTest
@@ -50,12 +48,22 @@ final class Format3UpgradeIT extends Format3Fixture {
   }
 
   /** A routine whose signature has changed must be dropped in state-4.sql. */
-  @Test
-  void upgradedSchemaEqualsThatOfANewDatabase() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"expand", "dual-shape", "disabled"})
+  void upgradedSchemaEqualsThatOfANewDatabase(String state) throws Exception {
     migrateTo(Phase.DUAL_SHAPE, TABLES, PLAN);
+    if (state.equals("disabled")) {
+      shard.advanceTo(Phase.SITE_CUTOVER);
+      shard.takeStep(new Transition.DisableOldShape());
+    } else if (state.equals("expand")) {
+      // As in an upgrade, the triggers are then generated for columns that exist.
+      shard.rollBackTo(Phase.EXPAND);
+      // Dual-shape leaves this grant, which that to PUBLIC includes.
+      executeAsAdmin("REVOKE USAGE ON SCHEMA t_v2 FROM twoshape");
+    }
     List<String> expected = dumpDefinitions();
 
-    restoreDatabase("dual-shape");
+    restoreDatabase(state);
     shard.startNextTerm();
     awaitCondition(IS_REGENERATED);
     assertThat(dumpDefinitions()).containsExactlyInAnyOrderElementsOf(expected);
@@ -116,6 +124,16 @@ final class Format3UpgradeIT extends Format3Fixture {
             CONVERTED_ROW.replace("1 Elm", "2 Elm"),
             QUEUED_ROW,
             NEW_SHAPE_ROW.replace("2000", "7000"));
+  }
+
+  @Test
+  void databaseOfAnotherClusterIsNotLocked() throws Exception {
+    restoreDatabase("dual-shape");
+    try (SqlSession holder = shard.connect(Site.A, "admin", "public")) {
+      holder.execute("BEGIN; TABLE twoshape.control");
+      DriverSchema.upgradeSchema(shard.connect(Site.A, "twoshape", "public"), "another identity");
+    }
+    awaitCondition("format_version = 3 FROM twoshape.control");
   }
 
   /** The table's lock is taken, so the earlier release's triggers stay behind the fence. */

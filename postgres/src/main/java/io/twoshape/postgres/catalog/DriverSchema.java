@@ -110,7 +110,9 @@ public final class DriverSchema {
         || session.queryCachedBoolean(
             "SELECT EXISTS (SELECT FROM twoshape.control WHERE format_version >= "
                 + FORMAT_VERSION
-                + ")")) {
+                + ")")
+        || !session.queryBoolean(
+            "SELECT EXISTS (SELECT FROM twoshape.control WHERE identity = ?)", expectedIdentity)) {
       return;
     }
     String block =
