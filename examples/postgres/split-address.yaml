@@ -11,4 +11,11 @@ operations:
       unparsed: address_unparsed
       translator: postal-address
       deferred_refinement:
-        sql_join: concat_ws(', ', street, unit, city, nullif(concat_ws(' ', region, postal_code), ''), country)
+        # In these countries, the postal code precedes the city. A blank field is left out.
+        sql_join: >-
+          concat_ws(', ', nullif(street, ''), nullif(unit, ''), nullif(
+          CASE WHEN lower(country) = ANY ('{austria, belgium, czechia, denmark, deutschland, finland, france,
+          germany, italy, luxembourg, netherlands, norway, poland, portugal, spain, sweden, switzerland}')
+          THEN concat_ws(', ', nullif(btrim(concat_ws(' ', postal_code, city)), ''), nullif(region, ''))
+          ELSE concat_ws(', ', nullif(city, ''), nullif(btrim(concat_ws(' ', region, postal_code)), ''))
+          END, ''), nullif(country, ''))

@@ -326,7 +326,7 @@ final class ConversionIT extends ShapeFixture {
 
   @Test
   void oldShapeEditKeepsTheOtherFieldsThatAClientWrote() {
-    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan(US_ORDER_JOIN));
     newApp.execute(
         "UPDATE t SET unit = 'rear dock'; INSERT INTO t (id, street, city, postal_code, country) VALUES (2, 'Hauptstraße 5', 'Berlin', '10115', 'Germany'), (3, '3 Ash St', 'Salem', NULL, NULL)");
     oldApp.execute(
@@ -342,6 +342,27 @@ final class ConversionIT extends ShapeFixture {
             "(\"Hauptstraße 5\",,Berlin,10117,)",
             "(\"9 Oak Ave\",,Denver,80202,)");
     assertThat(shard.verifyRows().mismatch()).isEmpty();
+  }
+
+  @Test
+  void examplesJoinIsSplitIntoTheSameFields() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    newApp.execute(
+        """
+        DELETE FROM t; INSERT INTO t (id, street, unit, city, region, postal_code, country)
+        VALUES (1, 'Hauptstraße 7', NULL, 'Berlin', NULL, '10115', 'Germany'),
+          (2, '10 Rue de Rivoli', '', 'Paris', '', '75001', 'France'), (3, '9 Oak Ave', '', 'Denver', 'CO', '80202', '')
+        """);
+    assertThat(
+            oldApp.queryTexts(
+                "INSERT INTO t SELECT id + 3, address FROM t ORDER BY id RETURNING address"))
+        .containsExactly(
+            "Hauptstraße 7, 10115 Berlin, Germany",
+            "10 Rue de Rivoli, 75001 Paris, France",
+            "9 Oak Ave, Denver, CO 80202");
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT city FROM t WHERE id > 3 ORDER BY id"))
+        .containsExactly("Berlin", "Paris", "Denver");
   }
 
   @Test

@@ -16,7 +16,7 @@ abstract class Format3Fixture extends ShapeFixture {
       PARTITIONED_TABLE
           + "; CREATE TABLE customers (id serial PRIMARY KEY); INSERT INTO customers DEFAULT VALUES;";
   static final String PLAN =
-      readAddressPlan()
+      readAddressPlan(US_ORDER_JOIN)
           + GRAMS_PLAN.substring(HEADER.length())
           + "  - add_column: {column: tag, type: integer, default: 0}\n";
   static final String OFFLINE_DDL =

@@ -55,7 +55,7 @@ abstract class ReleaseFixture extends ShapeFixture {
   final void restoreState(String release, State state) throws IOException {
     shard.createTables(formatTables(release));
     String plan =
-        readAddressPlan().replaceFirst("nullif\\((.*), ''\\)", "$1")
+        readAddressPlan(US_ORDER_JOIN).replaceFirst("nullif\\((.*), ''\\)", "$1")
             + GRAMS_PLAN
                 .substring(HEADER.length())
                 .replace(

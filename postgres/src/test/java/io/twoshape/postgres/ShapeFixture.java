@@ -24,6 +24,10 @@ abstract class ShapeFixture {
       HEADER
           + "  - transform: {columns: [weight], into: [{name: grams, type: integer}], up: {grams: weight * 1000}, down: {weight: grams / 1000}}\n";
 
+  /** The example's join in release 0.4.0, whose order differs from the translator's. */
+  static final String US_ORDER_JOIN =
+      "concat_ws(', ', street, unit, city, nullif(concat_ws(' ', region, postal_code), ''), country)";
+
   static final String TABLE_ACCESS = "access: table\n";
 
   /** Changes the unit and keeps the name, so that a statement in the wrong shape still runs. */
@@ -58,6 +62,11 @@ abstract class ShapeFixture {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** As {@link #readAddressPlan}, with another join. */
+  static String readAddressPlan(String sqlJoin) {
+    return readAddressPlan().replaceFirst("(?s)sql_join:.*", "sql_join: " + sqlJoin + "\n");
   }
 
   static void assertRefused(SqlSession session, String sql, String expectedMessage) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 final class ShapeUpgradeIT extends ShapeFixture {
   /** That release refused the shipped plan's nullif. */
   private static final String PLAN =
-      readAddressPlan().replaceFirst("nullif\\((.*), ''\\)", "$1")
+      readAddressPlan(US_ORDER_JOIN).replaceFirst("nullif\\((.*), ''\\)", "$1")
           + GRAMS_PLAN.substring(HEADER.length());
 
   ShapeUpgradeIT() throws Exception {
