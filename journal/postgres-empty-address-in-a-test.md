@@ -13,4 +13,4 @@ The test joined those nulls to an empty text. The stored address was intact.
 The failed run's servers were gone, so the match of the message and of the time is all that ties that run to this cause.
 
 **Decision.** The write now returns whether the table had the new columns. The test checks the other shape of every write for which it had, so a write between the columns' creation and the trigger's would fail it too.
-The final comparison still covers the earlier writes. The message now names the row, the revision and the direction.
+After an earlier write it accepts the right value or an empty one, and the final comparison covers that write too. The message now names the row, the revision and the direction.

@@ -8,4 +8,6 @@
 
 **Fix:** In a later attempt, a trigger with `UPDATE OF` marks statements that assign a source. The targets stay only if they give that value.
 
-**Reversed** for an assignment of the stored value, because [an unchanged save then lost a written value](postgres-amendment-reaches-old-shape-late.md).
+An assignment of the stored value now fails until the row is converted, because [an unchanged save lost a written value](postgres-amendment-reaches-old-shape-late.md).
+
+**Test:** `WriterShapeIT.writeOfTheStoredValueSurvivesAnAmendment`.

@@ -111,6 +111,30 @@ final class UnconvertedRowIT extends ShapeFixture {
         .isEqualTo(7);
   }
 
+  @Test
+  @ExpectedFailure("the new column of an unconverted row in expand")
+  void readOfTheTableInExpandGivesTheConvertedValue() {
+    createUnconvertedRow(GRAMS_PLAN + TABLE_ACCESS, "expanded");
+    assertThat(newApp.queryTexts("SELECT grams FROM t"))
+        .as("the new column of an unconverted row in expand")
+        .containsExactly("5000");
+  }
+
+  @Test
+  void keyThatIsComputedAfterTheTranslationIsRefused() {
+    shard.createTables(
+        """
+        CREATE TABLE t (id text GENERATED ALWAYS AS (upper(code)) STORED PRIMARY KEY, code text, weight bigint);
+        CREATE FUNCTION set_key() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := upper(NEW.code); RETURN NEW; END'
+        """);
+    assertThat(describePlanBlockers(GRAMS_PLAN)).contains("[late-key]", "a generation expression");
+    owner.execute(
+        "ALTER TABLE t ALTER id DROP EXPRESSION; CREATE TRIGGER ключ BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION set_key()");
+    assertThat(describePlanBlockers(GRAMS_PLAN)).contains("[late-key]", "ключ");
+    owner.execute("ALTER TRIGGER ключ ON t RENAME TO set_key");
+    assertThat(describePlanBlockers(GRAMS_PLAN)).isEmpty();
+  }
+
   private void createUnconvertedRow(String plan, String rowState) {
     switch (rowState) {
       case "attached" -> {

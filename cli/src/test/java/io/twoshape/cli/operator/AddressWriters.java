@@ -170,10 +170,7 @@ final class AddressWriters implements AutoCloseable {
               .getFirst();
       long revision = reply.revision();
       writes.add(new Write(rowId, revision, fields, oldShape));
-      // A write from before expand has null in the new columns until its row is converted.
-      if (!reply.expanded()) {
-        return;
-      }
+      String expectedText = fields.replace('|', ' ');
       String readOtherShape =
           oldShape
               ? "SELECT coalesce(address_unparsed, concat_ws('|', street, city, region, postal_code)) FROM public.shipments"
@@ -182,8 +179,9 @@ final class AddressWriters implements AutoCloseable {
               session.queryTexts(
                   readOtherShape + " WHERE id = ? AND revision <= ?", rowId, revision))
           .as("the other shape of row %d at revision %d, oldShape=%s", rowId, revision, oldShape)
-          .allSatisfy(
-              text -> assertThat(text.replaceAll("\\W+", " ")).isEqualTo(fields.replace('|', ' ')));
+          .map(text -> text.replaceAll("\\W+", " "))
+          // A write from before expand has null in the new columns until its row is converted.
+          .isSubsetOf(reply.expanded() ? List.of(expectedText) : List.of(expectedText, ""));
     } catch (DatabaseException e) {
       if (e.getSqlState().matches(INTERRUPTED_STATES)) {
         writes.add(new Write(rowId, UNKNOWN_REVISION, fields, oldShape));

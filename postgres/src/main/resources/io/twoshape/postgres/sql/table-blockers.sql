@@ -48,6 +48,18 @@ UNION
 SELECT 'generated-column', ARRAY[quote_ident(attname)]::text[] FROM plan, columns
 WHERE attgenerated = 'v' OR attgenerated <> '' AND attname = ANY (translated)
 UNION
+-- The bits 1 and 2 of tgtype mean FOR EACH ROW and BEFORE.
+SELECT 'late-key', ARRAY[quote_ident(attname), cause]::text[]
+FROM plan JOIN pg_index ON indrelid = table_id AND indisprimary
+  JOIN pg_attribute ON attrelid = table_id AND attnum = ANY (indkey[:indnkeyatts - 1]),
+  LATERAL (SELECT 'a generation expression' WHERE attgenerated <> ''
+           UNION
+           SELECT 'trigger ' || quote_ident(tgname) FROM tables JOIN pg_trigger ON tgrelid = tables.oid JOIN pg_proc ON pg_proc.oid = tgfoid
+           WHERE tgtype & 3 = 3 AND tgname > '~twoshape_translate' AND tgname !~ '^~twoshape_'
+             AND prosrc || ' ' || replace(encode(tgargs, 'escape'), '\000', ' ') ~* ('\m' || regexp_replace(attname, '\W', '.', 'g') || '\M')
+  ) AS causes (cause)
+WHERE translated <> '{}'
+UNION
 SELECT 'column-privileges', ARRAY[quote_ident(attname)]::text[] FROM columns WHERE attacl <> '{}'
 UNION
 SELECT 'view-reads-whole-rows', ARRAY[ev_class::regclass::text, tables.oid::regclass::text, quote_ident(name)]::text[]
