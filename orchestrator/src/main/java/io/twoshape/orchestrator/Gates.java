@@ -23,6 +23,7 @@ import java.util.function.Function;
 /** Lists the gates of each step. Dry runs, status and the goal runner all read this one list. */
 final class Gates {
   private static final int LISTED_APP_SERVER_COUNT_MAX = 10;
+  private static final String QUIET_GATE_NAME = "shape-quiet";
 
   private final LeaderContext context;
   private final EpochTracker epochs;
@@ -76,6 +77,14 @@ final class Gates {
     }
     List<Gate> commandGates =
         switch (command) {
+          // The row store has refused the old shape's reads since contract.
+          case Command.Cleanup cleanup when context.driver().getCapabilities().hasCatalog() ->
+              List.of(
+                  createPurgeGate(),
+                  createQuietGate(
+                      Transitions.selectCleanupTables(step.from(), cleanup.table()),
+                      table -> table.retiredShapes().getLast(),
+                      cleanup.force()));
           case Command.Start _, Command.Cleanup _ -> List.of(createPurgeGate());
           case Command.Advance advance when phase == Phase.CONTRACT ->
               List.of(createQuietGate(step, Table::shape, advance.force()));
@@ -187,35 +196,38 @@ final class Gates {
         : purge;
   }
 
-  /** The table whose shape was used last decides. */
   private Gate createQuietGate(Step step, Function<Table, Shape> selectShape, boolean force) {
-    String name = "shape-quiet";
+    return step.getTable().shape().name().equals(step.getMigration().target().name())
+        ? new Gate(QUIET_GATE_NAME, true, "the plan retires no shape")
+        : createQuietGate(step.listTables(), selectShape.andThen(Shape::name), force);
+  }
+
+  /** The table whose shape was used last decides. */
+  private Gate createQuietGate(
+      List<Table> tables, Function<Table, String> selectShape, boolean force) {
     Function<Table, Duration> getIdleTime =
-        each -> context.shards().getIdleTime(each.name(), selectShape.apply(each).name());
-    Table table = Collections.min(step.listTables(), Comparator.comparing(getIdleTime));
-    Shape shape = selectShape.apply(table);
-    if (step.getTable().shape().name().equals(step.getMigration().target().name())) {
-      return new Gate(name, true, "the plan retires no shape");
-    }
+        each -> context.shards().getIdleTime(each.name(), selectShape.apply(each));
+    Table table = Collections.min(tables, Comparator.comparing(getIdleTime));
+    String shape = selectShape.apply(table);
     if (force) {
       return new Gate(
-          name, true, "--force skips the wait for traffic in shape " + shape.name() + " to end");
+          QUIET_GATE_NAME, true, "--force skips the wait for traffic in shape " + shape + " to end");
     }
     long quietMillis = getIdleTime.apply(table).toMillis();
     long requiredMillis = context.settings().quietPeriod().toMillis();
     return new Gate(
-        name,
+        QUIET_GATE_NAME,
         quietMillis >= requiredMillis,
         String.format(
             Locale.ROOT,
             "shape %s is known to be unused for %.1f s of the required %.1f s%s%s",
-            shape.name() + (step.listTables().size() == 1 ? "" : " of table " + table.name()),
+            shape + (tables.size() == 1 ? "" : " of table " + table.name()),
             quietMillis / 1000.0,
             requiredMillis / 1000.0,
             context.shards().describeUsageEvidence().map(text -> " (" + text + ")").orElse(""),
             quietMillis >= requiredMillis
                 ? ""
-                : describeAppServers(table.name(), shape.name(), requiredMillis)));
+                : describeAppServers(table.name(), shape, requiredMillis)));
   }
 
   private String describeAppServers(String table, String shape, long idleMillisMax) {

@@ -123,10 +123,7 @@ final class StepPlanner {
 
   /** A step that follows this epoch has the gate "purge", which waits for it. */
   private Epoch getEpochAfterPurge() {
-    Epoch epoch = state.getEpoch();
-    return Transitions.isPurging(epoch)
-        ? Transitions.applyTransition(epoch, new Transition.FinishPurge())
-        : epoch;
+    return Transitions.getEpochAfterPurge(state.getEpoch());
   }
 
   private Step planExpand(List<Plan> plans) {

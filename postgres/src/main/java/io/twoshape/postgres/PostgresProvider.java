@@ -25,6 +25,8 @@ import io.twoshape.server.driver.RowSource;
 import io.twoshape.server.driver.SitePromoter;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.shape.RetiredNames;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,9 +118,25 @@ public final class PostgresProvider implements DriverProvider {
 
   @Override
   public RowSource openRowSource(DatabaseConfig database) {
-    return new PostgresRowSource(
-        listShards("(new)", Json.MAPPER.convertValue(database.driverConfig(), Databases.class)),
-        Epoch.INITIAL);
+    return UnattachedDatabases.openRowSource(
+        listShards("(new)", Json.MAPPER.convertValue(database.driverConfig(), Databases.class)));
+  }
+
+  /** A warning must not stop a command whose machine cannot reach the database. */
+  @Override
+  public List<String> listCleanupWarnings(ClusterConfig config, Site primary, List<Table> tables) {
+    Shard shard = listShards(config).getFirst();
+    try (SqlSession session =
+        new SqlSession(shard.getUrl(primary), "twoshape cleanup", Duration.ofSeconds(5))) {
+      return tables.stream()
+          .flatMap(table -> RetiredNames.findRetired(session, table).stream())
+          .flatMap(names -> names.listWarnings(session).stream())
+          .toList();
+    } catch (DatabaseException e) {
+      return List.of(
+          "The other tables that have a column of an old name are unknown: "
+              + shard.locateMessage(primary, e.getMessage()));
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +128,41 @@ final class CleanupIT extends ShapeFixture {
         oldApp,
         "INSERT INTO t SELECT * FROM json_populate_record(NULL::t, '{\"id\": 2, \"note\": \"old\"}')",
         CLOSED);
+  }
+
+  @Test
+  void renameBesideAReplacedTriggerKeepsBothNames() {
+    String function =
+        "CREATE OR REPLACE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.%1$s := NEW.%1$s + 1; RETURN NEW; END'";
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE
+            + ";"
+            + function.formatted("weight")
+            + "; CREATE TRIGGER bump BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION bump()",
+        HEADER
+            + """
+              - rename_column: {from: weight, to: mass}
+              - replace_dependents: {triggers: [bump], sql: "%s"}
+            access: view
+            """
+                .formatted(function.formatted("mass")));
+    newApp.execute("INSERT INTO t (id, mass) VALUES (2, 7)");
+    assertThat(oldApp.queryTexts("SELECT weight FROM t ORDER BY id")).containsExactly("5", "8");
+    assertRefused(oldApp, "UPDATE t SET weight = 1", CLOSED);
+    shard.cleanUp();
+    assertThat(newApp.queryTexts("SELECT mass FROM t ORDER BY id")).containsExactly("5", "8");
+  }
+
+  @Test
+  void narrowColumnHasEachValueThatFits() {
+    migrateTo(
+        Phase.CONTRACT,
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
+        HEADER + "  - widen_integer: {column: id}");
+    oldApp.execute("UPDATE t SET id = 2; INSERT INTO t (id) VALUES (3), (3000000000)");
+    assertThat(oldApp.queryTexts("SELECT first FROM t AS positions (first) ORDER BY id"))
+        .containsExactly("2", "3", null);
   }
 
   @Test
@@ -329,6 +365,20 @@ final class CleanupIT extends ShapeFixture {
     shard.cleanUp();
     assertThat(SchemaDumps.dumpSchema(shard, Site.A)).isEqualTo(dump);
     assertThat(newApp.queryLong("SELECT weight FROM t")).isEqualTo(5000);
+  }
+
+  @Test
+  void anotherClusterAdvisesDroppingTheDriversSchemaOnlyAfterCleanup() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    stopDriver();
+    owner.execute("CREATE TABLE staged (LIKE t INCLUDING ALL)");
+    SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
+    assertThatThrownBy(() -> DriverSchema.readControlRow(driver, "another cluster"))
+        .hasMessageContaining("run CALL twoshape.move_table_back('public.t'), and try again")
+        .hasMessageNotContaining("DROP SCHEMA");
+    owner.execute("CALL twoshape.move_table_back('public.t')");
+    assertThatThrownBy(() -> DriverSchema.readControlRow(driver, "another cluster"))
+        .hasMessageEndingWith("run DROP SCHEMA twoshape CASCADE");
   }
 
   private void awaitCleanupBlocker(String text) {

@@ -1,6 +1,7 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.cluster.Site;
@@ -11,7 +12,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs of cleanup, and of the time from contract until cleanup. */
-final class CleanupKnownIssuesIT extends ShapeFixture {
+final class CleanupKnownIssuesIT extends Format3Fixture {
   CleanupKnownIssuesIT() throws Exception {}
 
   @Test
@@ -39,5 +40,20 @@ final class CleanupKnownIssuesIT extends ShapeFixture {
     assertThat(newApp.queryTexts("EXECUTE read_row")).containsExactly("(1,,5000)");
     shard.cleanUp();
     assertThat(newApp.queryTexts("EXECUTE read_row")).containsExactly("(1,,5000)");
+  }
+
+  @Test
+  @ExpectedFailure("the rows that the straggler's statement has kept")
+  void oldNameOfATableThatRelease040ContractedDoesNotBindToTheOuterQuery() throws Exception {
+    restoreDatabase("contract");
+    shard.startNextTerm();
+    shard.awaitEpoch(Site.A);
+    oldApp.execute("CREATE TEMP TABLE limits AS SELECT 9 AS weight");
+    var _ =
+        catchThrowable(
+            () -> oldApp.execute("DELETE FROM limits WHERE weight IN (SELECT weight FROM t)"));
+    assertThat(oldApp.queryTexts("TABLE limits"))
+        .as("the rows that the straggler's statement has kept")
+        .containsExactly("9");
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,17 @@ final class ContractedDdlIT extends ShapeFixture {
     shard.cleanUp();
     newApp.execute(insert);
     assertThat(owner.queryTexts("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @Test
+  void cleanupFollowsATableThatLosesItsNameDuringTheLockWait() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    owner.execute("BEGIN; ALTER TABLE t RENAME TO t_backup; CREATE TABLE t (id int)");
+    shard.commitTransition(new Transition.Cleanup(null));
+    awaitLockWait("install_epoch");
+    owner.execute("COMMIT");
+    shard.awaitEpoch(Site.A);
+    assertThat(oldApp.queryTexts("SELECT t_backup FROM t_backup")).containsExactly("(1,,5000)");
   }
 
   @Test

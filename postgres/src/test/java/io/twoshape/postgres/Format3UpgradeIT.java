@@ -74,7 +74,8 @@ final class Format3UpgradeIT extends Format3Fixture {
     restoreDatabase("disabled");
     shard.startNextTerm();
     awaitCondition(IS_REGENERATED);
-    assertRefused(oldApp, "UPDATE t SET weight = 6", "");
+    assertThat(oldApp.queryTexts("SELECT weight FROM t ORDER BY id")).containsExactly("5", "2");
+    assertRefused(oldApp, "UPDATE t SET weight = 6", "the old shape of this table is closed");
     shard.takeStep(new Transition.EnableOldShape());
     oldApp.execute("UPDATE t SET weight = 6 WHERE id = 1");
     shard.rollBackTo(Phase.BASELINE);
@@ -83,6 +84,19 @@ final class Format3UpgradeIT extends Format3Fixture {
     owner.execute("DROP SCHEMA t_v2 CASCADE");
     assertThat(SchemaDumps.dumpSchema(shard, Site.A))
         .containsExactlyElementsOf(SchemaDumps.dumpOfflineSchema(TABLES));
+  }
+
+  @Test
+  void viewOfAContractedTableFollowsDdl() throws Exception {
+    restoreDatabase("contract");
+    owner.execute("ALTER TABLE t RENAME tag TO label; ALTER TABLE t ADD tag int DEFAULT 4");
+    shard.startNextTerm();
+    awaitCondition("EXISTS (SELECT FROM t_v2.t WHERE to_jsonb(t) ->> 'tag' = '4')");
+    newApp.execute("INSERT INTO t (id, grams, city) VALUES (103, 1500, 'Reno')");
+    assertRefused(oldApp, "INSERT INTO t (id) VALUES (4)", "the old shape of this table is closed");
+    shard.cleanUp();
+    assertThat(newApp.queryTexts("SELECT (label, tag) FROM t ORDER BY id"))
+        .containsExactly("(0,4)", "(7,4)", "(0,4)");
   }
 
   @Test

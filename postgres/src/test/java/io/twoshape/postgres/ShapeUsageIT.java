@@ -270,6 +270,22 @@ final class ShapeUsageIT extends ShapeFixture {
     assertThat(listShapes(oldApp, "SELECT note FROM t")).contains("v1");
   }
 
+  @Test
+  void readerOfAnOldColumnCountsUntilCleanup() {
+    migrateTo(
+        Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN + "  - rename_column: {from: note, to: remark}");
+    var _ = takeSample();
+    assertThat(listShapes(oldApp, "SELECT weight FROM t")).containsExactly("v1");
+    assertThat(listShapes(oldApp, "SELECT note FROM t")).containsExactly("v1");
+    assertThat(listShapes(oldApp, "BEGIN; TABLE t")).containsExactly("v1");
+    oldApp.execute("COMMIT");
+    assertThat(listShapes(newApp, "SELECT grams, remark FROM t")).isEmpty();
+
+    shard.waitUntil(() -> shard.getIdleTime("t", "v1").toSeconds() >= 1);
+    oldApp.execute("BEGIN; SELECT weight FROM t");
+    shard.waitUntil(() -> shard.getIdleTime("t", "v1").toSeconds() < 1);
+  }
+
   private String findStoredGrams() {
     return owner
         .queryTexts("SELECT attname FROM pg_attribute WHERE attname ~ '^twoshape_.*_grams$'")

@@ -8,6 +8,7 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.driver.DriverProvider;
 import java.io.Console;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Asks before a step that cannot be undone. */
 final class Confirmation {
@@ -67,10 +68,11 @@ final class Confirmation {
         confirmed);
   }
 
-  static void confirmCleanup(GatedStep step, boolean confirmed) {
+  static void confirmCleanup(GatedStep step, List<String> warnings, boolean confirmed) {
     requireAnswer(
         "Cleanup cannot be undone. It will %s. On PostgreSQL, that drops the retired columns and the view, so no old version may run any more."
-            .formatted(step.description()),
+            .formatted(step.description())
+            + warnings.stream().map(text -> System.lineSeparator() + TextTable.escapeControls(text)).collect(Collectors.joining()),
         "cleanup",
         confirmed);
   }

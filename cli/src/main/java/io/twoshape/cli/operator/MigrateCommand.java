@@ -276,10 +276,14 @@ public final class MigrateCommand {
             && status.migration().targetSite() != null
             && status.phase() != Phase.BASELINE
             && status.phase() != Phase.CONTRACT;
+    Detach detach = new Detach(abandonsMove);
     if (abandonsMove && !step.dryRun) {
       Confirmation.confirmDetach(status, yes);
+      // The prompt has named the site that stays primary.
+      openSession().runCommand(detach, status.epoch(), step.timeout);
+    } else {
+      runGoal(detach, step, false);
     }
-    runGoal(new Detach(abandonsMove), step, false);
   }
 
   @Command(name = "discard", description = "After a rollback to baseline, delete the new shape.")
@@ -323,8 +327,17 @@ public final class MigrateCommand {
               names = {"-y", "--yes"},
               description = "Skip confirmation.")
           boolean yes,
+      @Option(names = "--force", description = "Confirm, and skip the wait for the old shape's reads to end.")
+          boolean force,
       @Mixin StepOptions step) {
-    runGoal(new Cleanup(table), step, yes);
+    ControlSession session = openSession();
+    Cleanup requested = new Cleanup(table, force);
+    if (step.dryRun) {
+      session.previewCommand(requested);
+    } else {
+      new CleanupRunner(session, ClusterDirectory.open(directory.getPath()).getConfig())
+          .runCleanup(requested, yes || force, step.timeout);
+    }
   }
 
   private ControlSession openSession() {
@@ -349,8 +362,6 @@ public final class MigrateCommand {
     } else if (goal instanceof Discard) {
       // The discarded shape may belong to another table than the latest migration's.
       Confirmation.confirmDiscard(session.planSteps(goal).getFirst(), confirmed);
-    } else if (goal instanceof Cleanup) {
-      Confirmation.confirmCleanup(session.planSteps(goal).getFirst(), confirmed);
     }
     // The epoch pins these commands to the state that the operator confirmed, or did not have to.
     boolean pinned = goal instanceof Advance || goal instanceof Discard || goal instanceof Amend;

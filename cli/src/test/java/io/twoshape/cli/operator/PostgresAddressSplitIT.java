@@ -50,7 +50,7 @@ final class PostgresAddressSplitIT {
       writers.awaitWrites(/* oldShape= */ false);
       assertThatThrownBy(() -> app.execute("UPDATE public.shipments SET address = NULL"))
           .hasMessageContaining("the old shape of this table is closed");
-      cluster.runCommand("migrate cleanup --yes");
+      cluster.runCommand("migrate cleanup --force");
       writers.awaitWrites(/* oldShape= */ false);
       writers.assertRows(app);
     }

@@ -244,7 +244,7 @@ final class PostgresPromotionIT {
     assertThatThrownBy(() -> insertValue(Site.A, "note", "refused"))
         .hasMessageContaining("the old shape of this table is closed");
     insertValue(Site.A, "remark", "new at a");
-    cluster.runCommand("migrate cleanup --yes");
+    cluster.runCommand("migrate cleanup --force");
     awaitWrites(Site.A, Instant.now());
     assertThat(listValues(Site.A, "remark")).containsExactly("old at a", "new at a");
     assertThat(checkLostWrites(Site.A, Site.B, output, lossTime)).isNotEmpty();

@@ -136,6 +136,11 @@ public final class Transitions {
     return !isMigrating(epoch) && findChangingTable(epoch).isPresent();
   }
 
+  /** Returns {@code epoch} itself if no purge is running. */
+  public static Epoch getEpochAfterPurge(Epoch epoch) {
+    return isPurging(epoch) ? applyTransition(epoch, new Transition.FinishPurge()) : epoch;
+  }
+
   public static boolean isOldShapeDisabled(Epoch epoch) {
     return epoch.tables().stream().anyMatch(Table::isOldShapeDisabled);
   }

@@ -34,7 +34,7 @@ public sealed interface Command {
           "migrate disable-old-shape" + (disable.force() ? " --force" : "");
       case EnableOldShape _ -> "migrate enable-old-shape";
       case Cleanup cleanup ->
-          "migrate cleanup" + (cleanup.table() == null ? "" : " --table " + cleanup.table());
+          "migrate cleanup" + (cleanup.table() == null ? "" : " --table " + cleanup.table()) + (cleanup.force() ? " --force" : "");
       case CreateTables create -> "table create " + create.fileName();
       case Cancel cancel ->
           "migrate cancel" + (cancel.requestId() == null ? "" : " --request " + cancel.requestId());
@@ -202,9 +202,14 @@ public sealed interface Command {
    * Removes what a contract has left in the database.
    *
    * @param table null for the table that was contracted last, of those that need a cleanup
+   * @param force whether to skip the wait for the old shape's reads to end
    */
   @Tag(42)
-  record Cleanup(@Nullable String table) implements Goal {}
+  record Cleanup(@Nullable String table, @Since(5) boolean force) implements Goal {
+    public Cleanup(@Nullable String table) {
+      this(table, false);
+    }
+  }
 
   /** Adds the tables of a schema file. The control log assigns their ids. */
   @Tag(7)

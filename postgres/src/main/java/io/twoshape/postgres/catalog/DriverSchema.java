@@ -222,16 +222,26 @@ public final class DriverSchema {
     }
     if (!control.identity().equals(expectedIdentity)) {
       throw new DatabaseException(
-          "the database belongs to %s, not to %s; correct the topology or, if that cluster has no migration in progress and is gone, run DROP SCHEMA %s CASCADE"
-              .formatted(
-                  control.identity(),
-                  expectedIdentity, // A rolled-back table's triggers need schema twoshape.
-                  String.join(
-                      ", ",
-                      session.queryTexts(
-                          "SELECT nspname FROM pg_namespace WHERE nspname ~ '^twoshape(_table_[0-9]+)?$' ORDER BY 1"))));
+          "the database belongs to %s, not to %s; correct the topology or, if that cluster has no migration in progress and is gone, %s"
+              .formatted(control.identity(), expectedIdentity, describeRemoval(session)));
     }
     return Optional.of(control);
+  }
+
+  /** CASCADE would drop what closes the old shape of a table that awaits its cleanup. */
+  private static String describeRemoval(SqlSession session) {
+    List<String> calls = session.queryTexts(Sql.loadScript("pending-cleanups"));
+    if (!calls.isEmpty()) {
+      return "wait until no old version can return, run %s, and try again"
+          .formatted(String.join("; ", calls));
+    }
+    // A rolled-back table's triggers need schema twoshape.
+    return "run DROP SCHEMA %s CASCADE"
+        .formatted(
+            String.join(
+                ", ",
+                session.queryTexts(
+                    "SELECT nspname FROM pg_namespace WHERE nspname ~ '^twoshape(_table_[0-9]+(_retired)?)?$' ORDER BY 1")));
   }
 
   public static boolean isCreated(SqlSession session) {

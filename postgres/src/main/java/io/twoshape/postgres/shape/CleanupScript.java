@@ -31,14 +31,19 @@ public record CleanupScript(SqlSession session, Table table) {
         .map(
             name ->
                 new Script(
-                    new TableLock.Target(name, quoteViewName()),
+                    "",
+                    List.of(new TableLock.Target(name, quoteViewName())),
+                    // The owner can give the name to another table while the script waits for its lock.
+                    "SELECT twoshape.raise_if_present('another table has replaced ' || %1$s) WHERE %2$s <> %1$s::regclass;\n"
+                        .formatted(Sql.quoteText(name), formatLookup()),
                     "SELECT twoshape.clean_up_table(%s);\n".formatted(Sql.quoteText(name))
                         + moved.map(MovedTable::formatRestoration).orElse("")))
         .orElse(
             new Script(
-                "SELECT twoshape.drop_empty_schema(%s); DROP SCHEMA IF EXISTS %s CASCADE;\n"
-                    .formatted(
-                        Sql.quoteText(getViewSchema()), RetiredValues.formatSchemaName(table))));
+                "SELECT twoshape.drop_empty_schema(%s);\n"
+                    .formatted(Sql.quoteText(getViewSchema()))))
+        // The owner may have dropped the table, or its record.
+        .append(new Script(ShapeScripts.formatRemoval(RetiredValues.formatSchemaName(table))));
   }
 
   /** Returns what cleanup would break or could not drop, with the remedy. */
@@ -74,15 +79,16 @@ public record CleanupScript(SqlSession session, Table table) {
 
   /** Returns the qualified name, or empty if the table has no trace of a migration. */
   public Optional<String> findTableName() {
-    return Optional.ofNullable(
-            session
-                .queryTexts(
-                    "SELECT coalesce(twoshape.find_tracked_table(?), twoshape.find_contracted_table(?, ?))",
-                    RetiredValues.formatSchemaName(table),
-                    getViewSchema(),
-                    ShapeLayout.getUnqualifiedName(table))
-                .getFirst())
+    return Optional.ofNullable(session.queryTexts("SELECT " + formatLookup()).getFirst())
         .or(() -> MovedTable.findTableName(session, table));
+  }
+
+  private String formatLookup() {
+    return "coalesce(twoshape.find_tracked_table(%s), twoshape.find_contracted_table(%s, %s))"
+        .formatted(
+            Sql.quoteText(RetiredValues.formatSchemaName(table)),
+            Sql.quoteText(getViewSchema()),
+            Sql.quoteText(ShapeLayout.getUnqualifiedName(table)));
   }
 
   private String getViewSchema() {

@@ -38,6 +38,10 @@ public record ContractedView(SqlSession session, String tableName) {
     if (viewName == null) {
       return "";
     }
+    // No client should queue behind requests that time out.
+    session.execute(
+        "SELECT twoshape.raise_lock_timeout(id) FROM CAST(? AS regclass) AS id WHERE twoshape.probe_table_lock(id) IS NOT NULL",
+        tableName);
     DefaultCopies copies = new DefaultCopies(viewName, Sql.quoteText(tableName) + "::regclass");
     return TableLock.formatLock(tableName, viewName)
         + formatCreation(tableName)

@@ -1,7 +1,10 @@
 package io.twoshape.postgres.usage;
 
 import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.shape.ChangedNames;
+import io.twoshape.postgres.shape.RetiredNames;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
@@ -87,20 +90,45 @@ final class SessionSampler {
   /** A holder of the table alone counts only if the plan renames a column or reuses a name. */
   static List<ShapeUsage> sampleLocks(SqlSession session, ShapeLayout layout) {
     ChangedNames names = ChangedNames.create(layout);
+    return sampleLocks(
+        session,
+        layout.table().name(),
+        layout.table().getReadableShapes().stream().map(Shape::name).toList(),
+        layout.stored().quoteName(),
+        layout.quoteViewName(),
+        names.hasRename() || names.hasReusedName());
+  }
+
+  static List<ShapeUsage> sampleLocks(SqlSession session, RetiredNames retired) {
+    Table table = retired.table();
+    String view = retired.viewName();
+    return view == null || !retired.withholdsName()
+        ? List.of()
+        : sampleLocks(
+            session,
+            table.name(),
+            List.of(table.retiredShapes().getLast(), table.shape().name()),
+            retired.tableName(),
+            view,
+            true);
+  }
+
+  /** {@code shapes} are the names of the old and the new one. */
+  private static List<ShapeUsage> sampleLocks(
+      SqlSession session,
+      String table,
+      List<String> shapes,
+      String storedName,
+      String viewName,
+      boolean countsTableHolders) {
     return session.queryRows(
         LOCK_HOLDERS,
         row ->
             new ShapeUsage(
-                row.getString(1),
-                layout.table().name(),
-                layout.table().getReadableShapes().get(row.getBoolean(2) ? 1 : 0).name(),
-                0,
-                1,
-                0,
-                0),
-        layout.stored().quoteName(),
-        layout.quoteViewName(),
-        names.hasRename() || names.hasReusedName());
+                row.getString(1), table, shapes.get(row.getBoolean(2) ? 1 : 0), 0, 1, 0, 0),
+        storedName,
+        viewName,
+        countsTableHolders);
   }
 
   /** Any hidden statement could read the old shape, so it holds contract. */

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.postgres.shape.ChangedNames;
+import io.twoshape.postgres.shape.RetiredNames;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.Collections;
@@ -40,23 +41,40 @@ record ShapeNames(
         layout.table().name(),
         layout.table().shape().name(),
         layout.migration().target().name(),
-        Sets.union(
-                newName,
-                Set.copyOf(
-                    session.queryTexts(
-                        "SELECT relname FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(?::regclass))",
-                        layout.stored().quoteName())))
-            .immutableCopy(),
-        Set.copyOf(
-            session.queryTexts(
-                """
-                SELECT relname FROM pg_class
-                WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition AND oid >= 16384
-                  AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = ANY (?::name[]))
-                """,
-                List.copyOf(changed.sources()))),
+        Sets.union(newName, readRelations(session, layout.stored().quoteName())).immutableCopy(),
+        readOtherRelations(session, List.copyOf(changed.sources())),
         Set.copyOf(Sets.difference(sources, targets)),
         Set.copyOf(Sets.union(Sets.difference(targets, sources), Set.of(layout.getViewSchema()))));
+  }
+
+  /** Until cleanup, the old shape of a contracted table can still be read. */
+  static ShapeNames readRetired(SqlSession session, RetiredNames retired) {
+    return new ShapeNames(
+        retired.table().name(),
+        retired.table().retiredShapes().getLast(),
+        retired.table().shape().name(),
+        readRelations(session, retired.tableName()),
+        readOtherRelations(session, retired.freedNames()),
+        Set.copyOf(retired.freedNames()),
+        Set.of());
+  }
+
+  private static Set<String> readRelations(SqlSession session, String tableName) {
+    return Set.copyOf(
+        session.queryTexts(
+            "SELECT relname FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(?::regclass))",
+            tableName));
+  }
+
+  private static Set<String> readOtherRelations(SqlSession session, List<String> columnNames) {
+    return Set.copyOf(
+        session.queryTexts(
+            """
+            SELECT relname FROM pg_class
+            WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition AND oid >= 16384
+              AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = ANY (?::name[]))
+            """,
+            columnNames));
   }
 
   static List<ShapeUsage> listUsages(List<ShapeNames> tables, String client, String text) {

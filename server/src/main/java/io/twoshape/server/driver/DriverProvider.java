@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
+import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.config.ClusterConfig;
@@ -94,6 +95,11 @@ public interface DriverProvider {
   /** Connects a command to a result of {@link #configureUrls}, as a new cluster would find it. */
   default RowSource openRowSource(DatabaseConfig database) {
     throw new ConfigurationException("database '" + getName() + "' needs a running cluster");
+  }
+
+  /** Returns what the cleanup of {@code tables} means for an old version. It may block. */
+  default List<String> listCleanupWarnings(ClusterConfig config, Site primary, List<Table> tables) {
+    return List.of();
   }
 
   /** Returns what the operator must do after the contract of {@code table}. */
