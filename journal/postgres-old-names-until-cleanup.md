@@ -37,4 +37,4 @@ The last one is built. `StragglersIT` has those probes, and more for renamed and
 - A repair of tables that 0.4.0 has contracted. Their old values are null, and the plan is gone. Restoring the names would turn failing reads into wrong ones, and so would a placeholder column.
 
 **Costs.** Until cleanup, each write runs a row trigger and a check, and a value that `down` cannot translate is refused. The time of that was not measured.
-`disable-old-shape` no longer reveals a reader.
+`disable-old-shape` no longer reveals a reader, who first fails at cleanup. So `shape-quiet` holds cleanup too, with the names from contract's record, and cleanup has `--force` because a statement's text can count by mistake (`ShapeUsageIT.readerOfAnOldColumnCountsUntilCleanup`, `PostgresCleanupIT`).

@@ -211,7 +211,9 @@ final class Gates {
     String shape = selectShape.apply(table);
     if (force) {
       return new Gate(
-          QUIET_GATE_NAME, true, "--force skips the wait for traffic in shape " + shape + " to end");
+          QUIET_GATE_NAME,
+          true,
+          "--force skips the wait for traffic in shape " + shape + " to end");
     }
     long quietMillis = getIdleTime.apply(table).toMillis();
     long requiredMillis = context.settings().quietPeriod().toMillis();

@@ -29,7 +29,9 @@ final class UnattachedDatabases {
       String clusterId = String.valueOf(identity).replaceFirst(".* of cluster ", "");
       Epoch epoch = EpochRecord.readEpoch(session);
       return new PostgresRowSource(
-          shards.stream().map(shard -> relabelShard(shard, clusterId, epoch.primarySite())).toList(),
+          shards.stream()
+              .map(shard -> relabelShard(shard, clusterId, epoch.primarySite()))
+              .toList(),
           epoch);
     } catch (DatabaseException e) {
       // The check meets the same error, and reports it at the plan's table.
@@ -40,7 +42,9 @@ final class UnattachedDatabases {
   /** The command's first URL is that of the primary, which is at site b after a move. */
   private static Shard relabelShard(Shard shard, String clusterId, Site primary) {
     Map<Site, DatabaseUrl> urls = new EnumMap<>(Site.class);
-    shard.urls().forEach((site, url) -> urls.put(site == Site.A ? primary : primary.getOther(), url));
+    shard
+        .urls()
+        .forEach((site, url) -> urls.put(site == Site.A ? primary : primary.getOther(), url));
     return new Shard(clusterId, shard.index(), urls, shard.hostIndex());
   }
 }

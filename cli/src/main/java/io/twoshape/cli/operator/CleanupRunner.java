@@ -21,7 +21,8 @@ record CleanupRunner(ControlSession session, ClusterConfig config) {
     Cleanup goal = new Cleanup(tables.getFirst().name(), requested.force());
     Confirmation.confirmCleanup(
         session.planSteps(goal).getFirst(),
-        DriverProvider.loadProvider(config).listCleanupWarnings(config, epoch.primarySite(), tables),
+        DriverProvider.loadProvider(config)
+            .listCleanupWarnings(config, epoch.primarySite(), tables),
         confirmed);
     // A purge ends with an epoch of its own, at any moment.
     session.runCommand(

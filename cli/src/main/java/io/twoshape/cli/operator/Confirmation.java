@@ -71,8 +71,10 @@ final class Confirmation {
   static void confirmCleanup(GatedStep step, List<String> warnings, boolean confirmed) {
     requireAnswer(
         "Cleanup cannot be undone. It will %s. On PostgreSQL, that drops the retired columns and the view, so no old version may run any more."
-            .formatted(step.description())
-            + warnings.stream().map(text -> System.lineSeparator() + TextTable.escapeControls(text)).collect(Collectors.joining()),
+                .formatted(step.description())
+            + warnings.stream()
+                .map(text -> System.lineSeparator() + TextTable.escapeControls(text))
+                .collect(Collectors.joining()),
         "cleanup",
         confirmed);
   }

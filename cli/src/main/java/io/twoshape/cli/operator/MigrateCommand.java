@@ -327,7 +327,9 @@ public final class MigrateCommand {
               names = {"-y", "--yes"},
               description = "Skip confirmation.")
           boolean yes,
-      @Option(names = "--force", description = "Confirm, and skip the wait for the old shape's reads to end.")
+      @Option(
+              names = "--force",
+              description = "Confirm, and skip the wait for the old shape's reads to end.")
           boolean force,
       @Mixin StepOptions step) {
     ControlSession session = openSession();

@@ -50,7 +50,8 @@ final class PostgresCleanupIT {
           .containsPattern("shape-quiet.*shape v1 is known to be unused for .* required 3600");
 
       Path transcript = root.resolve("terminal.txt");
-      Process prompt = startInTerminal(cluster.buildCommand("migrate cleanup --timeout 1m"), transcript);
+      Process prompt =
+          startInTerminal(cluster.buildCommand("migrate cleanup --timeout 1m"), transcript);
       try {
         await().atMost(TIMEOUT).until(() -> Files.readString(transcript).contains("[y/N]"));
         cluster.runCommand("migrate cleanup --table notes --force");
@@ -85,7 +86,8 @@ final class PostgresCleanupIT {
   }
 
   /** The program script of util-linux gives a command a terminal. */
-  private static Process startInTerminal(ProcessBuilder builder, Path transcript) throws IOException {
+  private static Process startInTerminal(ProcessBuilder builder, Path transcript)
+      throws IOException {
     String command =
         builder.command().stream()
             .map(word -> "'" + word.replace("'", "'\\''") + "'")

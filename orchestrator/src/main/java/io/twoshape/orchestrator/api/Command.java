@@ -34,7 +34,9 @@ public sealed interface Command {
           "migrate disable-old-shape" + (disable.force() ? " --force" : "");
       case EnableOldShape _ -> "migrate enable-old-shape";
       case Cleanup cleanup ->
-          "migrate cleanup" + (cleanup.table() == null ? "" : " --table " + cleanup.table()) + (cleanup.force() ? " --force" : "");
+          "migrate cleanup"
+              + (cleanup.table() == null ? "" : " --table " + cleanup.table())
+              + (cleanup.force() ? " --force" : "");
       case CreateTables create -> "table create " + create.fileName();
       case Cancel cancel ->
           "migrate cancel" + (cancel.requestId() == null ? "" : " --request " + cancel.requestId());

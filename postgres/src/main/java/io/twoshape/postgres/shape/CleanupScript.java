@@ -33,7 +33,8 @@ public record CleanupScript(SqlSession session, Table table) {
                 new Script(
                     "",
                     List.of(new TableLock.Target(name, quoteViewName())),
-                    // The owner can give the name to another table while the script waits for its lock.
+                    // The owner can give the name to another table while the script waits for its
+                    // lock.
                     "SELECT twoshape.raise_if_present('another table has replaced ' || %1$s) WHERE %2$s <> %1$s::regclass;\n"
                         .formatted(Sql.quoteText(name), formatLookup()),
                     "SELECT twoshape.clean_up_table(%s);\n".formatted(Sql.quoteText(name))

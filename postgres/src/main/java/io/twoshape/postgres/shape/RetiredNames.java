@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param withholdsName whether the view has a column under another name than the table does
  */
 public record RetiredNames(
-    Table table, String tableName, List<String> freedNames, @Nullable String viewName, boolean withholdsName) {
+    Table table,
+    String tableName,
+    List<String> freedNames,
+    @Nullable String viewName,
+    boolean withholdsName) {
   private static final String NAMES =
       """
       SELECT ARRAY(
@@ -44,7 +48,11 @@ public record RetiredNames(
                         NAMES,
                         row ->
                             new RetiredNames(
-                                contracted, name, SqlSession.readTexts(row, 1), row.getString(2), row.getBoolean(3)),
+                                contracted,
+                                name,
+                                SqlSession.readTexts(row, 1),
+                                row.getString(2),
+                                row.getBoolean(3)),
                         name)
                     .getFirst());
   }

@@ -6,7 +6,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
-import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.config.ClusterConfig;
