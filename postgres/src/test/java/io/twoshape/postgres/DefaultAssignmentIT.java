@@ -35,6 +35,10 @@ final class DefaultAssignmentIT extends ShapeFixture {
     newApp.execute(
         "UPDATE t SET \"priority\" = DEFAULT, number=default, mass = DEFAULT WHERE id = ?", 1);
     assertRefused(newApp, "UPDATE t SET priority = NULL, number = DEFAULT", "must not be null");
+    assertRefused(
+        newApp,
+        "UPDATE t SET priority = NULL WHERE ' priority = DEFAULT' > ''",
+        "must not be null");
     stopDriver();
     owner.execute("ALTER TABLE t ALTER rank SET DEFAULT 8");
     newApp.execute(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.sql.SqlSession;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,7 @@ final class StatementCounterIT extends ShapeFixture {
     assertCounted("INSERT INTO t (id, status_note) VALUES (1, 'status')", "");
     assertCounted(
         "WITH s AS (INSERT INTO other (status) VALUES ('a')) INSERT INTO t (id) VALUES (1)", "");
+    assertCounted("INSERT INTO t (id, created) VALUES (1, now()) -- " + "x".repeat(10_000), "v1");
     assertCounted("INSERT INTO t (id, state) VALUES (1, 'new')", "v2");
   }
 
@@ -75,6 +77,18 @@ final class StatementCounterIT extends ShapeFixture {
     assertCounted("DO $$BEGIN PERFORM clear(); END$$", "");
     assertCounted("DO $$BEGIN PERFORM not_clear(); END$$", "v1");
     assertCounted("INSERT INTO items VALUES (1); UPDATE t SET total = 5", "v1");
+
+    owner.execute("DROP FUNCTION not_clear");
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    Transition advance = new Transition.Advance(false);
+    shard.awaitGates(advance);
+    owner.execute("BEGIN; TABLE t");
+    shard.commitTransition(advance);
+    awaitCondition("loss_fence_id = -1 FROM twoshape.control");
+    newApp.execute("INSERT INTO items VALUES (1)");
+    owner.execute("COMMIT");
+    shard.awaitEpoch(Site.A);
+    assertThat(newApp.queryLong("SELECT item_count FROM t")).isEqualTo(1);
   }
 
   /** A session keeps its counts for about a second, so each write has its own. */

@@ -127,6 +127,10 @@ public enum Check {
       "the replacement of foreign key %1$s would cascade after the check of %2$s, so a delete "
           + "would fail if a row of table %3$s references its parent through both",
       "run ALTER TABLE %3$s ALTER CONSTRAINT %2$s INITIALLY DEFERRED or, if no row does, waive this"),
+  NATURAL_JOIN(
+      WARNING,
+      "tables %1$s and %2$s get columns of the same name, so a NATURAL JOIN of them would return no rows",
+      "write JOIN ... USING in each such statement of the applications, and waive this"),
   RESERVED_PREFIX(ERROR, "the prefix %1$s is reserved", "rename the columns that have it"),
   COLUMN_NAME_CONFLICT(
       ERROR, "the table has a column %1$s, and so has the new shape", "rename or drop the former"),

@@ -3,6 +3,7 @@ package io.twoshape.postgres.shape;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,30 +26,39 @@ record DefaultAssignments(ShapeLayout layout) implements OperationSteps {
     if (assignments.isEmpty()) {
       return "";
     }
-    List<CatalogColumn> columns = List.copyOf(assignments.keySet());
+    List<String> conditions = new ArrayList<>();
     StringBuilder statements = new StringBuilder();
     assignments.forEach(
-        (column, assignment) ->
-            statements.append(
-                "IF %stwoshape.assigns_default(context, %s) THEN %s END IF;\n"
-                    .formatted(
-                        column.hasDefault()
-                            ? ""
-                            : "num_nulls(NEW." + column.quoteName() + ") = 1 AND ",
-                        Sql.quoteText(column.name()),
-                        assignment)));
-    // A client's update of the view gets the view's default.
+        (column, assignment) -> {
+          conditions.add(formatCondition(column, isTargetWritable));
+          statements.append(
+              "IF %s AND twoshape.assigns_default(context, %s) THEN %s END IF;\n"
+                  .formatted(conditions.getLast(), Sql.quoteText(column.name()), assignment));
+        });
     return functions
         + new UpdateGuards(layout)
             .formatUpdateTrigger(
                 TableTriggers.FIRST_PREFIX,
                 "default_assignment",
-                columns,
-                layout.usesView()
-                    ? "pg_trigger_depth() > 1"
-                    : "num_nulls(" + CatalogColumn.formatReferences("NEW", columns) + ") > 0",
+                List.copyOf(assignments.keySet()),
+                String.join(" OR ", conditions),
                 "DECLARE context text; BEGIN GET DIAGNOSTICS context = PG_CONTEXT;\n%s END;"
                     .formatted(statements));
+  }
+
+  /**
+   * Returns when the statement's text is read. A client's text decides only for a null that the row
+   * trigger would refuse, and an update of the view has the view's default.
+   */
+  private String formatCondition(CatalogColumn column, boolean isTargetWritable) {
+    String isNested = "pg_trigger_depth() > 1";
+    String isNull = "num_nulls(NEW." + column.quoteName() + ") = 1";
+    if (column.hasDefault()) {
+      return isNested;
+    }
+    return layout.usesView() || column.nullable() || !isTargetWritable
+        ? isNested + " AND " + isNull
+        : isNull;
   }
 
   /** Returns the statement that computes each default, and adds its functions to the script. */

@@ -80,12 +80,32 @@ public record PlanDryRun(SqlSession session, ShapeLayout layout, List<ShapeLayou
     if (findings.stream().allMatch(finding -> finding.check().getSeverity() == Severity.WARNING)) {
       findings.addAll(new ConversionChecks(layout).listExpiredChecks(session));
       findings.addAll(new NewObjects(session, layout, planLayouts).listFindings());
+      findings.addAll(listNaturalJoins());
       ClockDefaultCheck clockDefaults = new ClockDefaultCheck(layout);
       if (!clockDefaults.listCandidates().isEmpty()) {
         findings.addAll(callWithDriverSchema(() -> clockDefaults.listFindings(session)));
       }
     }
     return findings;
+  }
+
+  /**
+   * The later table of each pair has the finding. A dropped column can need a stamp at contract.
+   */
+  private List<Finding> listNaturalJoins() {
+    List<String> stamped =
+        planLayouts.stream()
+            .filter(each -> each.findStamp().isPresent() || !each.listReplacedColumns().isEmpty())
+            .map(each -> each.stored().quoteName())
+            .toList();
+    int index = stamped.indexOf(layout.stored().quoteName());
+    return index <= 0
+        ? List.of()
+        : Finding.queryFindings(
+            session,
+            Sql.loadScript("natural-joins"),
+            stamped.get(index),
+            stamped.subList(0, index));
   }
 
   private List<Finding> listViewFindings() {

@@ -49,7 +49,7 @@ record StatementCounter(ShapeLayout layout) {
     return names.isEmpty()
         ? ""
         : """
-        IF TG_OP = 'INSERT' AND %s AND twoshape.may_insert_column(TG_TABLE_NAME, %s) THEN
+        IF TG_OP = 'INSERT' AND %s AND twoshape.may_insert_column(TG_RELID, TG_TABLE_NAME, %s) THEN
           PERFORM %s;
         END IF;
         """

@@ -3,18 +3,33 @@
 CREATE OR REPLACE FUNCTION twoshape.format_name_pattern(name text) RETURNS text IMMUTABLE
 RETURN regexp_replace(name, '\W', '.', 'g');
 
--- Returns whether the statement that fired a trigger has column_name = DEFAULT. context is the trigger's PG_CONTEXT.
--- Its second line is a nested statement, such as a foreign key's action. The later lines belong to other statements.
+-- Returns whether the statement that fired a trigger has column_name = DEFAULT outside its literals. context is the
+-- trigger's PG_CONTEXT. Its second line is a nested statement, such as a foreign key's action.
 CREATE OR REPLACE FUNCTION twoshape.assigns_default(context text, column_name text) RETURNS boolean STABLE
-RETURN CASE WHEN pg_trigger_depth() > 1 THEN split_part(context, chr(10), 2) ELSE concat(current_query(), ' ', context) END
-  ~* ('[\s,"]' || twoshape.format_name_pattern(column_name) || '"?\s*=\s*DEFAULT\M');
+RETURN EXISTS (
+  SELECT FROM unnest(CASE WHEN pg_trigger_depth() > 1 THEN ARRAY[split_part(context, chr(10), 2)]
+                          ELSE ARRAY[current_query(), context] END) AS statement
+  WHERE regexp_replace(statement, '''[^'']*''', '', 'g')
+    ~* ('[\s,"]' || twoshape.format_name_pattern(column_name) || '"?\s*=\s*DEFAULT\M'));
 
--- Returns whether the client's statement inserts into the table by position, or lists a column of column_pattern.
-CREATE OR REPLACE FUNCTION twoshape.may_insert_column(table_name text, column_pattern text) RETURNS boolean STABLE
-RETURN current_query() ~* (
-  '\m(?:(?:INSERT\s+INTO|COPY)\s+(?:[^\s.(]+\.)?"?' || twoshape.format_name_pattern(table_name)
-  || '"?(?:\s+AS\s+[\w"]+)?|THEN\s+INSERT)(?:\s*\((?:[^()]*\W)?(?:' || column_pattern
-  || ')\W|\s+(?:VALUES|SELECT|TABLE|WITH|OVERRIDING|FROM)\M)');
+-- Returns whether the client's text inserts into the table by position, or lists a column of column_pattern. A long
+-- text can have thousands of statements, so the result is false for all but the first that reaches the table.
+CREATE OR REPLACE FUNCTION twoshape.may_insert_column(table_id oid, table_name text, column_pattern text)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  setting_name constant text := 'twoshape.scanned_text_' || table_id;
+  text_id constant text := extract(epoch FROM statement_timestamp());
+BEGIN
+  IF current_setting(setting_name, true) = text_id THEN
+    RETURN false;
+  ELSIF octet_length(current_query()) > 10000 THEN
+    PERFORM set_config(setting_name, text_id, false);
+  END IF;
+  RETURN current_query() ~* (
+    '\m(?:(?:INSERT\s+INTO|COPY)\s+(?:[^\s.(]+\.)?"?' || twoshape.format_name_pattern(table_name)
+    || '"?(?:\s+AS\s+[\w"]+)?|THEN\s+INSERT)(?:\s*\((?:[^()]*\W)?(?:' || column_pattern
+    || ')\W|\s+(?:VALUES|SELECT|TABLE|WITH|OVERRIDING|FROM)\M)');
+END $$;
 
 -- Returns whether a function of function_pattern is running. The text of a statement in the stack starts with a quote.
 CREATE OR REPLACE FUNCTION twoshape.is_called_by(function_pattern text) RETURNS boolean LANGUAGE plpgsql AS $$
