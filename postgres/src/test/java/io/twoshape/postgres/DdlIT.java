@@ -7,11 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
-import io.twoshape.postgres.ddl.DdlFile;
-import io.twoshape.postgres.ddl.DdlOptions;
-import io.twoshape.postgres.ddl.DdlRunner;
 import io.twoshape.postgres.sql.SqlSession;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -389,16 +385,7 @@ final class DdlIT {
   }
 
   private int runFile(String name, String script, Duration timeout) throws InterruptedException {
-    try (DdlRunner runner =
-        new DdlRunner(
-            shard.shard,
-            shard::getEpoch,
-            new DdlFile(name, script.getBytes(StandardCharsets.UTF_8), false),
-            new DdlOptions(null, Duration.ofMillis(200), timeout, waitReasons::add))) {
-      int statementCount = runner.runFile();
-      runner.awaitStandby();
-      return statementCount;
-    }
+    return move.runDdlFile(name, script, timeout, waitReasons::add);
   }
 
   private List<String> queryPrimary(String sql) {

@@ -1,5 +1,7 @@
 package io.twoshape.postgres.ddl;
 
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
@@ -133,6 +135,7 @@ final class DdlSession implements AutoCloseable {
             "SELECT twoshape.finish_statement(?, ?); RELEASE twoshape",
             statement.text(),
             statement.line());
+        requireStreamableTables(/* isCommit= */ false);
         return true;
       } catch (DatabaseException e) {
         if (e.getSqlState().equals(NEEDS_PREPARATION) && attempt < ATTEMPT_COUNT_MAX) {
@@ -147,6 +150,40 @@ final class DdlSession implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Throws if the open transaction has made a published table unfit for the stream. */
+  void requireStreamableTables(boolean isCommit) {
+    List<Finding> findings =
+        session.queryRows(
+            "SELECT * FROM twoshape.list_stream_findings(?)",
+            row ->
+                Check.findById(row.getString(1))
+                    .orElseThrow()
+                    .createFinding(SqlSession.readTexts(row, 2).toArray()),
+            isCommit);
+    if (!findings.isEmpty()) {
+      throw new DatabaseException(
+          "the move could not continue after this transaction, so it is rolled back: %s; do that first, or in the same transaction before it writes the table"
+              .formatted(findings.getFirst().formatLine()));
+    }
+  }
+
+  /**
+   * Returns a plain drop for a concurrent one of a published table's replica identity, which would
+   * fail the table's updates while it waits. The change of the identity needs the same lock.
+   */
+  DdlStatement replaceIdentityDrop(DdlStatement statement) {
+    return statement
+        .findConcurrentlyDroppedIndex()
+        .filter(
+            name ->
+                session.queryBoolean(
+                    "SELECT twoshape.is_published_identity(pg_catalog.to_regclass(?))", name))
+        .map(
+            name ->
+                new DdlStatement("DROP INDEX " + name, statement.line(), List.of("DROP", "INDEX")))
+        .orElse(statement);
   }
 
   /** Returns the hash of the catalog with which finish_statement() will compare. */

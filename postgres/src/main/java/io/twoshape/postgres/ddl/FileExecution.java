@@ -109,7 +109,8 @@ final class FileExecution {
       session.execute(transaction.opening());
       for (DdlStatement statement : transaction.statements()) {
         line = statement.line();
-        if (!session.tryStatement(statement)) {
+        if (!session.tryStatement(
+            transaction.isImplicit() ? session.replaceIdentityDrop(statement) : statement)) {
           return Optional.of(Outcome.CONFLICT);
         }
       }
@@ -129,6 +130,7 @@ final class FileExecution {
 
   private void commitProgress(int statementCount) {
     String settings = session.recordProgress(file, statementCount, null);
+    session.requireStreamableTables(/* isCommit= */ true);
     session.execute("COMMIT");
     // The commit has undone each SET LOCAL.
     if (!session.readSettings().equals(settings)) {

@@ -6,6 +6,8 @@ import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class TableComparison {
   /** Bounds the memory for a table without a key, whose rows cannot be read in ranges. */
   private static final int PART_ROW_COUNT = 200_000;
+
+  private static final Duration WRITER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration WRITER_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final Site primarySite;
   private final VerificationRun.Sessions sessions;
@@ -120,9 +125,27 @@ final class TableComparison {
               name,
               values.getFirst());
     }
+    awaitSpanningWriters();
     // A change from before the DDL could still overwrite what that has written at the standby.
     createVerifier(0).awaitReplication();
     return CatalogTable.readTable(sessions.getSession(primarySite, 0), name);
+  }
+
+  /** A row that was written before a rename of its schema or label arrives with the old name. */
+  private void awaitSpanningWriters() throws InterruptedException {
+    SqlSession primary = sessions.getSession(primarySite, 0);
+    String query = "SELECT twoshape.list_spanning_writers(to_regclass(?))";
+    List<String> writers = new ArrayList<>(primary.queryTexts(query, name));
+    long deadlineNanos = System.nanoTime() + WRITER_TIMEOUT.toNanos();
+    while (!writers.isEmpty()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new DatabaseException(
+            "table %s cannot be compared until %s at site %s has ended, because it may have written a row before DDL on a schema or type"
+                .formatted(name, writers.getFirst(), primarySite));
+      }
+      Thread.sleep(WRITER_POLL_INTERVAL);
+      writers.retainAll(primary.queryTexts(query, name));
+    }
   }
 
   private RangeWorkers.Round<Findings> compareRows(

@@ -90,6 +90,7 @@ BEGIN
   PERFORM set_config('twoshape.ddl_state', jsonb_build_object(
     'settings', settings, 'written_ids', written_ids, 'read_ids', read_ids,
     'catalog', to_jsonb(twoshape.count_catalog_writes()),
+    'definitions', ARRAY(SELECT definitions FROM twoshape.list_type_definitions() AS definitions),
     'tables', ARRAY(
       SELECT jsonb_build_object(
         'id', oid, 'filenode', relfilenode, 'column_count', relnatts, 'is_temporary', relpersistence = 't',
@@ -178,6 +179,7 @@ BEGIN
     RETURN;
   ELSIF twoshape.has_changed_catalog(state) THEN
     PERFORM twoshape.require_replayable(state);
+    PERFORM twoshape.lock_dependent_tables(state -> 'definitions');
     PERFORM twoshape.send_step(statement, line_number, state -> 'settings');
     PERFORM twoshape.send_column_value(table_id, attname, format_type(atttypid, atttypmod))
     FROM twoshape.list_table_effects(state) JOIN pg_attribute ON attrelid = table_id AND attnum > old_column_count

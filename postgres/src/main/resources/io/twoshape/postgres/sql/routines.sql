@@ -43,6 +43,8 @@ ${partitions}
 
 ${ddl-statements}
 
+${ddl-guards}
+
 ${functions}
 
 ${shapes}

@@ -28,6 +28,18 @@ final class DdlFileTest {
       List.of(";", ";\n", " ;\r\n", ";;", "; -- it's\n", ";/* ; */", ";\n\\restrict key\n");
 
   @Test
+  void nameOfAConcurrentlyDroppedIndexIsFound() {
+    String script =
+        """
+        DROP INDEX CONCURRENTLY größe; drop /* a */ index concurrently if exists "A ""b" . c RESTRICT -- d
+        ; DROP INDEX CONCURRENTLY if_exists; DROP INDEX CONCURRENTLY a, b; DROP INDEX a
+        """;
+    assertThat(parseFile(script).getStatements())
+        .map(statement -> statement.findConcurrentlyDroppedIndex().orElse(""))
+        .containsExactly("größe", "\"A \"\"b\" . c", "if_exists", "", "");
+  }
+
+  @Test
   void randomScriptsAreSplitIntoTheirStatements() {
     Random random = new Random(1);
     for (int run = 0; run < 500; run++) {
