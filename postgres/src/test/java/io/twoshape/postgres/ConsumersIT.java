@@ -272,6 +272,50 @@ final class ConsumersIT {
   }
 
   @Test
+  void cutoverWaitsForAConsumerIfTheStandbysWalHasOtherChanges() throws Exception {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE TABLE parts (id int PRIMARY KEY, weight int) PARTITION BY LIST (id);
+            CREATE TABLE parts_1 PARTITION OF parts FOR VALUES IN (1); CREATE TABLE parts_2 (LIKE parts INCLUDING ALL);
+            INSERT INTO parts VALUES (1, 1); CREATE PUBLICATION feed FOR TABLE parts WITH (publish_via_partition_root)
+            """);
+    move.runSql(Site.A, "feeder", "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+    shard.startMigration(PLAN);
+    shard.advanceTo(Phase.READ_FLIP);
+    Runnable awaitGates =
+        () ->
+            shard.waitUntil(
+                () -> readChangeKinds(Site.A).isEmpty() && shard.requestGates(CUTOVER).isEmpty());
+    awaitGates.run();
+
+    // The standby applies this insert before it attaches the table.
+    move.runDdl(
+        "ALTER TABLE parts ATTACH PARTITION parts_2 FOR VALUES IN (2); INSERT INTO parts VALUES (2)",
+        Site.A);
+    move.awaitBlocker("consumer-lag");
+    assertThat(readChangeKinds(Site.A)).containsExactly("I");
+    awaitGates.run();
+
+    // The standby writes the table's rows again.
+    for (String change :
+        List.of("ALTER weight TYPE bigint", "ADD created timestamptz DEFAULT now()")) {
+      move.runDdlFile("ALTER TABLE parts " + change);
+      move.awaitBlocker("consumer-lag");
+      awaitGates.run();
+    }
+
+    // It writes no row for a constant, so the consumer may lag.
+    move.runDdlFile("ALTER TABLE parts ADD count int DEFAULT 0; DELETE FROM parts WHERE id = 1");
+    move.switchSite(CUTOVER);
+    String rewrite = "ALTER TABLE parts ALTER count TYPE bigint";
+    assertThatThrownBy(() -> move.runDdlFile(rewrite)).hasMessageContaining("move-slot feed");
+    var _ = moveSlot(Optional.empty());
+    move.runDdlFile(rewrite);
+    assertThat(readChangeKinds(Site.B)).containsExactly("D");
+  }
+
+  @Test
   @ExpectedFailure("the changes that the consumer gets")
   void consumerGetsATruncationOfARootThatATriggerRefills() throws Exception {
     shard.createTables(

@@ -35,13 +35,19 @@ CREATE OR REPLACE FUNCTION twoshape.write_rows(table_id regclass, script text, r
 LANGUAGE plpgsql STRICT AS $$
 DECLARE
   creation text;
+  written_count bigint;
 BEGIN
-  EXECUTE script USING row_texts;
-EXCEPTION WHEN check_violation OR not_null_violation THEN
-  -- Older rows may violate a constraint that is NOT VALID.
-  creation := twoshape.drop_constraints(ARRAY(SELECT twoshape.list_unvalidated_constraints()));
-  EXECUTE script USING row_texts;
-  EXECUTE creation;
+  BEGIN
+    EXECUTE script USING row_texts;
+    GET DIAGNOSTICS written_count = ROW_COUNT;
+  EXCEPTION WHEN check_violation OR not_null_violation THEN
+    -- Older rows may violate a constraint that is NOT VALID.
+    creation := twoshape.drop_constraints(ARRAY(SELECT twoshape.list_unvalidated_constraints()));
+    EXECUTE script USING row_texts;
+    GET DIAGNOSTICS written_count = ROW_COUNT;
+    EXECUTE creation;
+  END;
+  PERFORM twoshape.invalidate_mirrors() WHERE written_count > 0;
 END $$;
 
 CREATE OR REPLACE FUNCTION twoshape.send_write(table_id regclass, script text, row_texts text[]) RETURNS void
@@ -63,7 +69,7 @@ DECLARE
   batch text[] := '{}';
   batch_bytes bigint := 0;
 BEGIN
-  PERFORM twoshape.match_identities(table_id);
+  PERFORM twoshape.require_moved_slots(table_id), twoshape.match_identities(table_id);
   PERFORM twoshape.send_step(format('SELECT twoshape.clear_table(to_regclass(%L))', table_id));
   FOR row_text IN EXECUTE format('SELECT ROW(t.*)::text FROM ONLY %s AS t', table_id) LOOP
     batch := array_append(batch, row_text);
@@ -85,7 +91,7 @@ DECLARE
   value text;
 BEGIN
   EXECUTE query INTO value;
-  PERFORM twoshape.match_identities(table_id);
+  PERFORM twoshape.require_moved_slots(table_id), twoshape.match_identities(table_id);
   PERFORM twoshape.send_write(table_id, format(
     'UPDATE ONLY %1$s SET %2$I = $1[1]::%3$s WHERE (%4$s) IS DISTINCT FROM $1[1]',
     table_id, column_name, type_name, query), ARRAY[value]);
@@ -113,10 +119,13 @@ END $$;
 
 CREATE OR REPLACE FUNCTION twoshape.clear_table(table_id regclass) RETURNS void LANGUAGE plpgsql STRICT AS $$
 BEGIN
-  EXECUTE format('TRUNCATE ONLY %s', table_id);
-EXCEPTION WHEN feature_not_supported THEN
-  -- A foreign key references the table. Its triggers do not fire in the apply worker.
-  EXECUTE format('DELETE FROM ONLY %s', table_id);
+  PERFORM twoshape.invalidate_mirrors();
+  BEGIN
+    EXECUTE format('TRUNCATE ONLY %s', table_id);
+  EXCEPTION WHEN feature_not_supported THEN
+    -- A foreign key references the table. Its triggers do not fire in the apply worker.
+    EXECUTE format('DELETE FROM ONLY %s', table_id);
+  END;
 END $$;
 
 -- A value changes with each write of its table. TRUNCATE counts no row, but replaces the file.

@@ -7,17 +7,41 @@ CREATE OR REPLACE FUNCTION twoshape.format_mirror_name(user_slot text) RETURNS n
 $$;
 
 -- Changes with each event after which the standby's WAL has other changes than the primary's for some time.
--- A new table arrives as a copy of its rows, and a publication follows with a delay.
+-- A new table arrives as a copy of its rows, and a publication or a partition's parent follows with a delay.
 CREATE OR REPLACE FUNCTION twoshape.hash_mirror_inputs() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   RETURN concat_ws(' ', twoshape.hash_sources(), (SELECT sum(hashtext(xmin::text)) FROM pg_subscription_rel));
 END $$;
 
--- Changes with this database's publications and its set of tables.
+-- Changes with this database's publications, its set of tables, and each attach or detach.
 CREATE OR REPLACE FUNCTION twoshape.hash_sources() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN concat(twoshape.hash_publications(), '/',
-                (SELECT sum(hashtext(oid::text)) FROM twoshape.user_relations WHERE relkind = 'r'));
+  RETURN concat(twoshape.hash_publications(), '/', (
+    SELECT sum(hashtext(concat_ws(' ', oid, pg_inherits.xmin)))
+    FROM twoshape.user_relations LEFT JOIN pg_inherits ON inhrelid = oid
+    WHERE relkind = 'r' OR relkind = 'p' AND inhrelid IS NOT NULL));
+END $$;
+
+-- For a step of the apply worker that writes rows which the primary's slots do not have. The driver replaces these
+-- mirrors. If the primary is lost first, one can serve only a consumer that has passed the step.
+CREATE OR REPLACE FUNCTION twoshape.invalidate_mirrors() RETURNS void LANGUAGE sql AS $$
+  UPDATE twoshape.slot_mirrors SET input_hash = '', required_lsn = greatest(
+    required_lsn, (SELECT received_lsn FROM pg_stat_subscription WHERE pid = pg_backend_pid()))
+  WHERE end_lsn IS NULL
+$$;
+
+-- At the primary, refuses such a step while a user's slot is still at the standby, where it would decode those rows.
+CREATE OR REPLACE FUNCTION twoshape.require_moved_slots(table_id regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  user_slot constant name := (
+    SELECT name FROM twoshape.slot_mirrors JOIN pg_replication_slots ON slot_name = twoshape.format_mirror_name(name)
+    WHERE end_lsn IS NULL ORDER BY name LIMIT 1);
+BEGIN
+  IF user_slot IS NOT NULL THEN
+    RAISE 'the standby may have to write the rows of table % again, and slot % would get those writes there; %',
+      table_id, user_slot, format('first run ''migrate move-slot %s'' or, if it is unused, drop it and the primary''s slot %s',
+                                  user_slot, twoshape.format_mirror_name(user_slot));
+  END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION twoshape.hash_publications() RETURNS text LANGUAGE plpgsql AS $$
