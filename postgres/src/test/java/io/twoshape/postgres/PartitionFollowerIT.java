@@ -3,7 +3,9 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.DatabaseException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +81,10 @@ final class PartitionFollowerIT {
         "DROP TABLE logs_3",
         // Each name passes to another table.
         "ALTER TABLE logs_2 RENAME TO logs_4; ALTER TABLE logs_1 RENAME TO logs_2; INSERT INTO logs VALUES (1)",
+        // One transaction writes both names.
+        "INSERT INTO logs VALUES (1); ALTER TABLE logs_1 RENAME TO logs_4; INSERT INTO logs VALUES (1)",
+        // The renamed table has other indexes.
+        "ALTER TABLE logs_1 RENAME TO logs_4; CREATE INDEX ON logs_4 (day)",
         // Only the stream has the last name.
         "ALTER TABLE logs_1 SET SCHEMA archive; UPDATE logs SET day = 2 WHERE day = 1; DROP TABLE archive.logs_1"
       })
@@ -103,6 +109,53 @@ final class PartitionFollowerIT {
     }
   }
 
+  @Test
+  void standbyKeepsTheRowsOfARenamedPartition() throws Exception {
+    assertStandbyKeepsTable(
+        "ALTER TABLE parcels_current RENAME TO parcels_old",
+        "ALTER TABLE parcels_old RENAME TO parcels_current; INSERT INTO parcels VALUES (2)",
+        """
+        ALTER TABLE parcels_current RENAME TO "Parcels 1"; ALTER INDEX parcels_current_pkey RENAME TO parcels_1_pkey;
+        CREATE TABLE parcels_current PARTITION OF parcels FOR VALUES FROM (100) TO (200); INSERT INTO parcels VALUES (3), (100)
+        """,
+        """
+        ALTER TABLE parcels DETACH PARTITION "Parcels 1"; ALTER TABLE "Parcels 1" SET SCHEMA archive;
+        INSERT INTO archive."Parcels 1" VALUES (-1)
+        """);
+  }
+
+  @Test
+  @ExpectedFailure("the standby's copy of the renamed table")
+  void standbyKeepsTheRowsOfAPartitionThatOneTransactionWritesUnderBothNames() throws Exception {
+    assertStandbyKeepsTable(
+        "INSERT INTO parcels VALUES (2); ALTER TABLE parcels_current RENAME TO parcels_old; INSERT INTO parcels VALUES (3)");
+  }
+
+  /** A promotion loses a table's rows from the drop of its copy until the end of the next. */
+  private static void assertStandbyKeepsTable(String... jobs) throws Exception {
+    try (DrivenShard shard = new DrivenShard()) {
+      MoveFixture move = new MoveFixture(shard);
+      shard.createTables(
+          MoveFixture.NOTES
+              + """
+              CREATE SCHEMA archive; CREATE TABLE parcels (id int PRIMARY KEY) PARTITION BY RANGE (id);
+              CREATE TABLE parcels_current PARTITION OF parcels FOR VALUES FROM (0) TO (100); INSERT INTO parcels VALUES (1)
+              """);
+      move.prepareCutover();
+      List<String> tableIds = shard.queryAsAdmin(Site.B, "SELECT 'parcels_current'::regclass::oid");
+      for (String job : jobs) {
+        move.runDdl(job, Site.A);
+        awaitEqualTables(shard);
+        assertThat(shard.queryAsAdmin(Site.B, "SELECT oid FROM twoshape.user_relations"))
+            .as("the standby's copy of the renamed table")
+            .containsAll(tableIds);
+        shard.waitUntil(() -> shard.queryAsAdmin(Site.B, UNPUBLISHED_TABLES).isEmpty());
+        move.assertSitesAreEqual();
+      }
+      move.switchSite(MoveFixture.CUTOVER);
+    }
+  }
+
   private static void runJob(MoveFixture move, String number) {
     DrivenShard shard = move.shard();
     Site primary = shard.getEpoch().primarySite();
@@ -122,7 +175,8 @@ final class PartitionFollowerIT {
   private static void awaitEqualTables(DrivenShard shard) {
     String query =
         """
-        SELECT concat_ws(' ', table_name, placement, check_names, is_published) FROM twoshape.list_partition_states()
+        SELECT concat_ws(' ', table_name, placement, check_names, is_published, (
+          SELECT min(former_name) FROM twoshape.followed_tables)) FROM twoshape.list_partition_states()
         """;
     shard.waitUntil(
         () -> {

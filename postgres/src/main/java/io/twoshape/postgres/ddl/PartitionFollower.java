@@ -14,6 +14,7 @@ import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repeats at the standby what a job has done to partitions at the primary. The subscription then
  * copies the rows of a new one. The stream addresses a partition by its name, so it may need a
- * creation or a detach to go on, whereas a drop or an attach must follow its earlier writes.
+ * creation or a detach to go on, whereas a drop or an attach must follow its earlier writes. {@link
+ * PartitionRenamer} orders a rename.
  */
 public final class PartitionFollower extends Reconciler {
   /** A job may add indexes and grants in later transactions, or change the standby itself. */
@@ -58,6 +60,15 @@ public final class PartitionFollower extends Reconciler {
     }
   }
 
+  /** The two names of one table. */
+  private record Rename(Difference source, Difference target) {
+    boolean changesPlacement() {
+      return !Objects.requireNonNull(source.copy())
+          .placement()
+          .equals(Objects.requireNonNull(target.original()).placement());
+    }
+  }
+
   private Map<String, Long> firstSeenNanos = Map.of();
 
   public PartitionFollower(ShardTerm term) {
@@ -70,7 +81,8 @@ public final class PartitionFollower extends Reconciler {
     if (!epoch.replicating() || epoch.sealed() || !hasStream(epoch.primarySite().getOther())) {
       return IDLE_DELAY;
     }
-    if (listDifferences(epoch).isEmpty()) {
+    if (listDifferences(epoch).isEmpty()
+        && !PartitionRenamer.hasUnconfirmedRename(getSession(epoch.primarySite().getOther()))) {
       firstSeenNanos = Map.of();
       return IDLE_DELAY;
     }
@@ -94,8 +106,21 @@ public final class PartitionFollower extends Reconciler {
     if (!observer.hasCopy() || observer.findPendingTransaction().isPresent()) {
       return;
     }
-    List<Difference> differences = selectSettled(listDifferences(epoch));
-    if (differences.isEmpty()) {
+    PartitionRenamer renamer =
+        new PartitionRenamer(primarySite, primary, standby, term.formatCommand(epoch));
+    if (PartitionRenamer.hasUnconfirmedRename(standby)) {
+      renamer.confirmRenames(renamer.writeHeartbeat());
+    }
+    List<Difference> allDifferences = listDifferences(epoch);
+    List<Difference> differences = new ArrayList<>(selectSettled(allDifferences));
+    List<Rename> renames = new ArrayList<>();
+    for (Rename each : listRenames(allDifferences)) {
+      differences.remove(each.source());
+      if (differences.remove(each.target())) {
+        renames.add(each);
+      }
+    }
+    if (differences.isEmpty() && renames.isEmpty()) {
       return;
     }
     List<String> failures = new ArrayList<>();
@@ -109,6 +134,13 @@ public final class PartitionFollower extends Reconciler {
     for (Difference each : differences) {
       if (each.copy() == null) {
         createTable(epoch, each, failures);
+      }
+    }
+    if (!renames.isEmpty()) {
+      renameTables(epoch, renamer, renames, failures);
+      // An undone rename stops the stream, so the other differences wait for a later step.
+      if (failures.isEmpty()) {
+        return;
       }
     }
     Map<Difference, String> scripts =
@@ -127,6 +159,57 @@ public final class PartitionFollower extends Reconciler {
     if (!failures.isEmpty()) {
       throw new DatabaseException(failures.getFirst());
     }
+  }
+
+  /**
+   * Leaves out a table that is being copied, and one with a name under which the stream may have
+   * carried another table's writes. The standby replaces those.
+   */
+  private static List<Rename> listRenames(List<Difference> differences) {
+    Map<String, Difference> sourcesById = new HashMap<>();
+    for (Difference each : differences) {
+      Table copy = each.copy();
+      if (copy != null
+          && copy.isPublished()
+          && copy.sharedId() != null
+          && (each.original() == null || !each.original().isPublished())) {
+        sourcesById.put(copy.sharedId(), each);
+      }
+    }
+    List<Rename> renames = new ArrayList<>();
+    for (Difference each : differences) {
+      Table original = each.original();
+      if (each.copy() == null && original != null && original.isPublished()) {
+        Difference source = sourcesById.get(original.sharedId());
+        if (source != null) {
+          renames.add(new Rename(source, each));
+        }
+      }
+    }
+    return renames;
+  }
+
+  private void renameTables(
+      Epoch epoch, PartitionRenamer renamer, List<Rename> renames, List<String> failures)
+      throws InterruptedException {
+    for (Rename each : renames) {
+      if (each.changesPlacement()) {
+        Difference source = each.source();
+        changeStandby(
+            epoch,
+            source,
+            failures,
+            "SELECT twoshape.detach_partition(?::regclass)",
+            source.name());
+      }
+    }
+    long heartbeat = renamer.writeHeartbeat();
+    renamer.awaitWritesToOldNames(heartbeat);
+    for (Rename each : renames) {
+      String script = renamer.formatRename(each.source().name(), each.target().name());
+      changeStandby(epoch, each.target(), failures, RUN_SCRIPT, script);
+    }
+    renamer.confirmRenames(heartbeat);
   }
 
   /**

@@ -84,19 +84,35 @@ public final class HeartbeatWriter extends Reconciler {
   public static void awaitReplication(
       Site primarySite, SqlSession primary, SqlSession standby, Duration timeout)
       throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long number = writeNextHeartbeat(primarySite, primary);
+    if (!awaitHeartbeat(
+        primarySite, standby, number, timeout.minusNanos(System.nanoTime() - startNanos))) {
+      throw new DatabaseException("the standby lags by more than " + timeout.toMillis() + " ms");
+    }
+  }
+
+  /** Returns the heartbeat's number. */
+  public static long writeNextHeartbeat(Site primarySite, SqlSession primary) {
+    return primary.queryLong(
+        "UPDATE twoshape.heartbeats SET number = number + 1 WHERE site = ? RETURNING number",
+        primarySite.toString());
+  }
+
+  /** Returns false if the standby lacks heartbeat {@code number} after {@code timeout}. */
+  public static boolean awaitHeartbeat(
+      Site primarySite, SqlSession standby, long number, Duration timeout)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    long number =
-        primary.queryLong(
-            "UPDATE twoshape.heartbeats SET number = number + 1 WHERE site = ? RETURNING number",
-            primarySite.toString());
     while (standby.queryLong(
             "SELECT number FROM twoshape.heartbeats WHERE site = ?", primarySite.toString())
         < number) {
       if (System.nanoTime() - deadlineNanos > 0) {
-        throw new DatabaseException("the standby lags by more than " + timeout.toMillis() + " ms");
+        return false;
       }
       Thread.sleep(1);
     }
+    return true;
   }
 
   /** Returns whether a heartbeat of this term has reached the other site. */

@@ -96,3 +96,61 @@ CREATE OR REPLACE FUNCTION twoshape.retire_partition(table_id regclass) RETURNS 
   SELECT twoshape.run_script(format('ALTER INDEX %s RENAME TO twoshape_%s', oid::regclass, oid))
   FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = table_id AND relname !~ '^twoshape_';
 $$;
+
+-- Numbers a table's indexes by their definitions, which include no name.
+CREATE OR REPLACE FUNCTION twoshape.list_index_definitions(table_id oid)
+RETURNS TABLE (index_id oid, index_name text, definition text) LANGUAGE sql AS $$
+  SELECT oid, relname::text, body || ' ' || row_number() OVER (PARTITION BY body ORDER BY relname COLLATE "C")
+  FROM pg_index JOIN pg_class ON oid = indexrelid,
+    concat_ws(' ', indisprimary, indisunique, substring(pg_get_indexdef(oid) FROM ' USING .*')) AS body
+  WHERE indrelid = table_id AND relname !~ '^twoshape_'
+$$;
+
+-- At the primary, returns the script that gives the standby's table old_name the names of table_id and its indexes.
+CREATE OR REPLACE FUNCTION twoshape.format_rename_script(old_name text, table_id regclass) RETURNS text
+LANGUAGE sql STRICT AS $$
+  SELECT format('SELECT twoshape.rename_partition(%L, %L, %L)', old_name, table_id, (
+    SELECT coalesce(jsonb_object_agg(definition, index_name), '{}') FROM twoshape.list_index_definitions(table_id)))
+$$;
+
+-- index_names has the new names by definition. Temporary names prevent a collision between two of the steps.
+CREATE OR REPLACE FUNCTION twoshape.set_table_names(table_id regclass, new_name text, index_names jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  name_parts constant text[] := parse_ident(new_name);
+  names_by_id constant jsonb := (
+    SELECT coalesce(jsonb_object_agg(index_id, coalesce(index_names ->> definition, 'twoshape_' || index_id)), '{}')
+    FROM twoshape.list_index_definitions(table_id));
+BEGIN
+  EXECUTE format('ALTER TABLE %s RENAME TO twoshape_%s', table_id, table_id::oid);
+  PERFORM twoshape.run_script(format('ALTER INDEX %s RENAME TO twoshape_moved_%s', key::oid::regclass, key))
+  FROM jsonb_each_text(names_by_id);
+  EXECUTE format('ALTER TABLE %s SET SCHEMA %I', table_id, name_parts[1]);
+  EXECUTE format('ALTER TABLE %s RENAME TO %I', table_id, name_parts[2]);
+  PERFORM twoshape.run_script(format('ALTER INDEX %s RENAME TO %I', key::oid::regclass, value))
+  FROM jsonb_each_text(names_by_id);
+END $$;
+
+-- See PartitionRenamer. A table with other indexes than the primary's gets an id of its own, and so is replaced.
+CREATE OR REPLACE FUNCTION twoshape.rename_partition(old_name text, new_name text, index_names jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  renamed_id constant oid := old_name::regclass;
+BEGIN
+  IF EXISTS (SELECT FROM twoshape.list_index_definitions(renamed_id)
+               FULL JOIN jsonb_each_text(index_names) ON key = definition WHERE key IS NULL OR definition IS NULL) THEN
+    UPDATE twoshape.followed_tables SET shared_id = gen_random_uuid() WHERE table_id = renamed_id;
+    RETURN;
+  END IF;
+  PERFORM twoshape.set_table_names(renamed_id, new_name, index_names);
+  UPDATE twoshape.followed_tables SET former_name = old_name WHERE table_id = renamed_id;
+END $$;
+
+-- Unless is_confirmed, each renamed table gets its former name again, and an id of its own.
+CREATE OR REPLACE FUNCTION twoshape.finish_renames(is_confirmed boolean) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.set_table_names(table_id, former_name, '{}')
+  FROM twoshape.followed_tables JOIN pg_class ON oid = table_id WHERE former_name IS NOT NULL AND NOT is_confirmed;
+  UPDATE twoshape.followed_tables
+  SET former_name = NULL, shared_id = CASE WHEN is_confirmed THEN shared_id ELSE gen_random_uuid() END
+  WHERE former_name IS NOT NULL;
+$$;

@@ -190,7 +190,11 @@ CREATE SEQUENCE twoshape.ddl_failure MINVALUE 0;
 ALTER TABLE twoshape.control ADD skipped_ddl_lines int[] NOT NULL DEFAULT '{}';
 
 -- Not replicated. The tables that are or were partitions. See partitions.sql.
-CREATE TABLE twoshape.followed_tables (table_id oid PRIMARY KEY, shared_id uuid);
+CREATE TABLE twoshape.followed_tables (
+  table_id oid PRIMARY KEY,
+  shared_id uuid,
+  former_name text                           -- set from the standby's rename until the stream has passed the primary's
+);
 
 -- A user's publication FOR ALL TABLES would otherwise make its deletes fail.
 ALTER TABLE twoshape.pending_audits REPLICA IDENTITY FULL;
