@@ -11,6 +11,7 @@ Three full runs in a row each failed one to three of about 860 tests on PostgreS
 | `ShardControllerIT` | The test suspended a backend inside its commit, which then kept `WALWriteLock`. It now suspends only backends without a transaction id | |
 | `PostgresWorkersIT` | The test required at once that a job is not on the leader. The leader takes it if no other node answers its first ping, and passes it on 5 s after the last epoch. The test now waits for that. This cause was read from the code | |
 | `RecopyIT` | Two sessions changed one row of `pg_subscription`, and PostgreSQL failed the second | [An open `GRANT`](postgres-open-grant-blocks-handover.md) has the same cause |
+| `StatementStatisticsIT`, in a run with random delays before the driver's statements | Its tests shared one server, whose 5,000 entries were full by the fifth test. A count showed 7 evictions during the one that failed. Each test now starts with a reset, and an expected failure shows that the product misses an evicted read | |
 
 ## Changes to the fixtures
 

@@ -14,6 +14,9 @@ Such updates run one at a time per database, and lock the table before their sna
 | Always `SERIALIZABLE` | A batch's predicate locks are promoted to the whole table, so parallel batches abort each other. A row that clients keep updating could never be refined, because a wait for its lock always ends in `40001` |
 | Look for predicate locks before the update | The window would be the whole batch |
 
+**A bug of the first version.** An independent tester kept one serializable transaction open. Each batch's predicate locks then stayed, and after a million rows serializable clients of other tables failed with "out of shared memory".
+A batch now waits while half of the server's predicate locks are in use, and status says so (`PredicateLocksIT`).
+
 **Cost.** Each update reads `pg_locks`. In a database with serializable clients, conversion writes on one connection, and a row that is locked without a break waits for its refinement.
 
 **Open.** A serializable transaction holds no predicate lock until it reads a table, and nothing else shows it. If it took its snapshot before the driver's commit, and no other client has shown that level, the skew still commits. A default level for its role closes that gap.

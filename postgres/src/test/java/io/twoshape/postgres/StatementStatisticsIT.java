@@ -58,6 +58,8 @@ final class StatementStatisticsIT {
             """);
     shard.startMigration(ShapeFixture.GRAMS_PLAN);
     shard.advanceTo(Phase.DUAL_SHAPE);
+    // The earlier tests' databases fill the table, which then evicts new entries too.
+    var _ = shard.queryAsAdmin(Site.A, "SELECT pg_stat_statements_reset()");
     var _ = shard.queryAsAdmin(Site.A, "SELECT sum(weight) FROM t");
     assertThat(sampler.takeSample(driver, shard.getEpoch()).hasStatistics()).isTrue();
   }
@@ -178,6 +180,17 @@ final class StatementStatisticsIT {
                 "app", "SELECT id, " + column + " FROM t_v2.t", "SELECT id, weight FROM public.t"))
         .as("a read whose entry the new version has created")
         .isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("a read whose entry is gone")
+  void readWhoseEntryIsEvictedBeforeTheNextSampleIsSeen() {
+    try (SqlSession session = shard.connect(Site.A, "app", "public")) {
+      session.execute("SELECT weight FROM t; SELECT");
+    }
+    var _ = shard.queryAsAdmin(Site.A, "SELECT pg_stat_statements_reset('app'::regrole, 0, 0)");
+    new MoveFixture(shard).awaitNoSession("usename = 'app'");
+    assertThat(listOldUsages("app")).as("a read whose entry is gone").isNotEmpty();
   }
 
   @Test

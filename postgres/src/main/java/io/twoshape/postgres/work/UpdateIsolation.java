@@ -44,7 +44,8 @@ final class UpdateIsolation {
   private static String formatSerializableStart(String table) {
     return """
         BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK twoshape.source_writes IN SHARE UPDATE EXCLUSIVE MODE;
-        LOCK %s IN ROW EXCLUSIVE MODE; SET LOCAL lock_timeout = '10ms';
+        LOCK %s IN ROW EXCLUSIVE MODE; SELECT twoshape.require_free_predicate_locks();
+        SET LOCAL lock_timeout = '10ms';
         """
         .formatted(table);
   }

@@ -47,3 +47,14 @@ CREATE OR REPLACE FUNCTION twoshape.refuse_generated_value() RETURNS boolean LAN
 BEGIN
   RAISE 'the conversion would change a generated column' USING ERRCODE = 'integrity_constraint_violation';
 END $$;
+
+-- A commit keeps its predicate locks until every older serializable transaction has ended, and a full table fails the clients.
+CREATE OR REPLACE FUNCTION twoshape.require_free_predicate_locks() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT count(*) FROM pg_locks WHERE mode = 'SIReadLock')
+    > current_setting('max_pred_locks_per_transaction')::int * current_setting('max_connections')::int / 2
+  THEN
+    RAISE 'conversion waits, because half of the server''s predicate locks are in use; end the oldest SERIALIZABLE transaction, or raise max_pred_locks_per_transaction'
+    USING ERRCODE = 'insufficient_resources';
+  END IF;
+END $$;
