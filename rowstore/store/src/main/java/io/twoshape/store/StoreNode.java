@@ -186,11 +186,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     }
 
     epoch = committed;
+    boolean wasConfirmed = promotions.isConfirmed();
     promotions.onEpoch(committed);
     var _ = controlLink.getPlanPreloader().tryPrepareEpoch(committed);
     replicas.listLeaders().forEach(ShardLeader::followControlEpoch);
     clients.onEpoch(committed);
-    if (firstEpoch) {
+    if (firstEpoch || wasConfirmed != promotions.isConfirmed()) {
       replicas.listLeaders().forEach(ShardLeader::releaseDeferredCalls);
     }
   }
@@ -383,7 +384,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
 
   private void onPromotionsChanged() {
     for (ShardLeader leader : replicas.listLeaders()) {
-      leader.getPromoter().followPromotions();
+      leader.followControlEpoch();
       leader.releaseDeferredCalls();
     }
   }

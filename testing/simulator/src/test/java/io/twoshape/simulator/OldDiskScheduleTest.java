@@ -43,10 +43,26 @@ class OldDiskScheduleTest {
   private final List<SimNode> storesAtA = cluster.getNodes(NodeInfo.Role.STORE, Site.A);
   private final List<SimNode> storesAtB = cluster.getNodes(NodeInfo.Role.STORE, Site.B);
 
+  /** The site's own control leader announces the old epoch, so only the confirmation protects it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150, 200})
+  void isolatedSiteRestoredWithItsFormerControlVotersServesNothing(int healDelayMillis) {
+    advanceTo(Phase.READ_FLIP);
+    restoreIsolatedSite(() -> {});
+    assertSiteADoesNotServe();
+
+    // The other site's answer can precede its epoch.
+    world.runFor(Duration.ofMillis(healDelayMillis));
+    world.getNetwork().heal();
+    assertSiteADoesNotServe();
+  }
+
   @Test
   @ExpectedFailure("restored site serves as the primary")
-  void isolatedSiteRestoredWithItsFormerControlVotersServesNothing() {
-    restoreFormerPrimary(cluster.getNodes(Site.B));
+  void isolatedSiteRestoredFromBeforeItsMoveServesNothing() {
+    runSeconds(2);
+    restoreIsolatedSite(() -> advanceTo(Phase.READ_FLIP));
+    assertSiteADoesNotServe();
   }
 
   @ParameterizedTest
@@ -276,6 +292,37 @@ class OldDiskScheduleTest {
         .isFalse();
   }
 
+  /** Takes a backup of site A, runs {@code preparation} and a cutover, and restores that backup. */
+  private void restoreIsolatedSite(Runnable preparation) {
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(cluster.getNodes(Site.A));
+    Runnable restoreHistories =
+        harness.raft.saveHistories(
+            List.of(Group.CONTROL, new Group(Site.A, 0), new Group(Site.A, 1)));
+    preparation.run();
+    harness.runCommand(new Command.Advance(Phase.SITE_CUTOVER, true));
+    runSeconds(10);
+    cluster.getNodes(Site.A).forEach(SimNode::losePower);
+    cluster.getNodes(NodeInfo.Role.CONTROL, Site.B).forEach(SimNode::losePower);
+    runSeconds(1);
+
+    world
+        .getNetwork()
+        .partition(
+            cluster.getNodes(Site.A).stream().map(SimNode::getId).toList(),
+            cluster.getNodes(Site.B).stream().map(SimNode::getId).toList());
+    restoreHistories.run();
+    cluster.restoreDisks(backup);
+  }
+
+  private void assertSiteADoesNotServe() {
+    assertThat(
+            world.tryRunUntil(
+                () -> streamAnnouncedPrimaries().anyMatch(StoreNode::isSiteConfirmed),
+                Duration.ofSeconds(10)))
+        .as("restored site serves as the primary")
+        .isFalse();
+  }
+
   /** Leaves the writes on the second replica, and on the first, which is down. */
   private void writeWithoutLastReplica() {
     world.getNetwork().isolate(storesAtA.getLast().getId());
@@ -309,10 +356,16 @@ class OldDiskScheduleTest {
   }
 
   private boolean isSiteAAnnouncedPrimary() {
+    return streamAnnouncedPrimaries().findAny().isPresent();
+  }
+
+  private Stream<StoreNode> streamAnnouncedPrimaries() {
     return storesAtA.stream()
         .flatMap(node -> Stream.ofNullable(node.findStore()))
-        .map(StoreNode::getAnnouncedEpoch)
-        .anyMatch(epoch -> epoch.number() > 0 && epoch.primarySite() == Site.A);
+        .filter(
+            store ->
+                store.getAnnouncedEpoch().number() > 0
+                    && store.getAnnouncedEpoch().primarySite() == Site.A);
   }
 
   private void runSeconds(int seconds) {

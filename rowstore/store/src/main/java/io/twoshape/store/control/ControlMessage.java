@@ -138,9 +138,12 @@ public sealed interface ControlMessage {
   @Tag(40)
   record SiteQuery(long nonce, Promotions promotions) implements SiteMessage {}
 
-  /** Confirms that no promotion but {@code promotions} preceded the query with {@code nonce}. */
+  /**
+   * Confirms that no promotion but {@code promotions}, and no epoch after {@code epoch}, had reached
+   * the sender before the query with {@code nonce}.
+   */
   @Tag(41)
-  record SiteReply(long nonce, Promotions promotions) implements SiteMessage {}
+  record SiteReply(long nonce, Promotions promotions, long epoch) implements SiteMessage {}
 
   /** One shard, as its leader sees it. */
   record ShardReport(ShardStatus status, ReplicaSet replicas, long requestsPerSecond) {}

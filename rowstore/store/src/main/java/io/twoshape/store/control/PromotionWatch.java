@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
  * <p>The operator stops the lost site only after every surviving shard is prepared. So an answer
  * from a shard of the other site that is not prepared proves that any later promotion must first
  * stop this process. A confirmed node of the same site passes that proof on.
+ *
+ * <p>An answer counts only once this node has the sender's epoch. A site that is restored from before
+ * a cutover gets its first epoch from its own control nodes.
  */
 public final class PromotionWatch {
   private static final long NO_NONCE = 0;
@@ -31,6 +34,10 @@ public final class PromotionWatch {
   private Promotions known = Promotions.NONE;
   private long nonce = NO_NONCE;
   private boolean confirmed;
+  private long announcedEpoch;
+
+  /** The lowest epoch of any answer. */
+  private long answeredEpoch = Long.MAX_VALUE;
 
   public PromotionWatch(
       NodeInfo self,
@@ -59,7 +66,8 @@ public final class PromotionWatch {
   /** Without a standby, no other site can be promoted. */
   public void onEpoch(Epoch announced) {
     known = known.addAll(announced.promotions());
-    confirmed |= !announced.replicating();
+    announcedEpoch = announced.number();
+    confirmed |= !announced.replicating() || announcedEpoch >= answeredEpoch;
     if (!confirmed && nonce == NO_NONCE) {
       sendQueries();
     }
@@ -77,8 +85,11 @@ public final class PromotionWatch {
     switch (message) {
       case ControlMessage.SiteQuery query -> answerQuery(senderId, query);
       case ControlMessage.SiteReply reply -> {
-        changed |= !confirmed && reply.nonce() == nonce;
-        confirmed |= reply.nonce() == nonce;
+        if (!confirmed && reply.nonce() == nonce) {
+          answeredEpoch = Math.min(answeredEpoch, reply.epoch());
+          confirmed = announcedEpoch >= answeredEpoch;
+          changed |= confirmed;
+        }
       }
     }
     if (changed) {
@@ -138,7 +149,11 @@ public final class PromotionWatch {
 
   private void sendReply(int nodeId, ControlMessage.SiteQuery query) {
     addStoredPromotions();
+    long epoch =
+        replicas.get().stream()
+            .mapToLong(replica -> replica.state().getCommittedEpoch().number())
+            .reduce(announcedEpoch, Math::max);
     network.send(
-        nodeId, ControlMessage.PROTOCOL, new ControlMessage.SiteReply(query.nonce(), known));
+        nodeId, ControlMessage.PROTOCOL, new ControlMessage.SiteReply(query.nonce(), known, epoch));
   }
 }
