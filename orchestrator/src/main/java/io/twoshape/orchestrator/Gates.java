@@ -57,7 +57,7 @@ final class Gates {
     GateList gates = new GateList();
     gates.addGate(createActiveGate(step));
     if (step.endsReplication()) {
-      gates.addGate(PrimaryCheck.createGate(context, epochs));
+      gates.addGate(PrimaryCheck.createGate(context, epochs, command));
     }
     Phase phase = step.to().phase();
     if (step.transition() instanceof Transition.Advance

@@ -218,7 +218,7 @@ final class GoalRunner {
     }
     Optional<String> fault = gates.findFault(step, goal.command());
     if (step.transition() instanceof Transition.Detach) {
-      fault = fault.or(primaryCheck::findFault);
+      fault = fault.or(() -> primaryCheck.findFault(goal.command()));
     }
     if (fault.isPresent()) {
       return goal.finishWith(new CommandResult.Refused(fault.get(), false));

@@ -1,13 +1,12 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.orchestrator.api.Command;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * needs a probe that every primary shard has answered.
  */
 final class PrimaryCheck {
+  private static final String NAME = "primary";
+
   /** Longer than an election, so that a leader change refuses no command. */
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(5);
 
@@ -62,31 +63,36 @@ final class PrimaryCheck {
     return probe != null && probe.answered;
   }
 
-  static Gate createGate(LeaderContext context, EpochTracker epochs) {
+  static Gate createGate(LeaderContext context, EpochTracker epochs, Command.Goal command) {
     Site site = context.getEpoch().primarySite();
-    List<Integer> missingShards =
-        IntStream.range(0, context.getShardCount())
-            .filter(shard -> mayHoldOnlyCopy(context, epochs, shard))
-            .boxed()
-            .toList();
-    return new Gate(
-        "primary",
-        missingShards.isEmpty(),
-        missingShards.isEmpty()
-            ? "every shard of the primary site " + site + " answers"
-            : "shard %d of the primary site %s does not answer with the current epoch or has diverged, so site %s may have its only copy; restore the primary first"
-                .formatted(missingShards.getFirst(), site, site.getOther()));
+    boolean acceptsLoss = command instanceof Command.Detach detach && detach.acceptLoss();
+    for (int shard = 0; shard < context.getShardCount(); shard++) {
+      String subject = "shard " + shard + " of the primary site " + site;
+      if (mayHoldOnlyCopy(context, epochs, shard)) {
+        return new Gate(
+            NAME,
+            false,
+            "%s does not answer with the current epoch, so site %s may have its only copy; restore the primary first"
+                .formatted(subject, site.getOther()));
+      }
+      Optional<String> divergence =
+          acceptsLoss ? Optional.empty() : findDivergence(context, epochs, shard);
+      if (divergence.isPresent()) {
+        return new Gate(
+            NAME,
+            false,
+            "%s %s. If site %s was restored from a backup, site %s may have the only copy of later writes; to give it up nevertheless, run 'migrate detach --accept-loss'"
+                .formatted(subject, divergence.get(), site, site.getOther()));
+      }
+    }
+    return new Gate(NAME, true, "every shard of the primary site " + site + " answers");
   }
 
-  /** Returns whether the standby of {@code shard} may have writes that its primary lacks. */
+  /** Returns whether the primary of {@code shard} is silent, or has lost an epoch. */
   private static boolean mayHoldOnlyCopy(LeaderContext context, EpochTracker epochs, int shard) {
     Site site = context.getEpoch().primarySite();
     ShardStatus primary = context.shards().getStatus(site, shard);
     ShardStatus standby = context.shards().getStatus(site.getOther(), shard);
-    // A diverged standby that is gone for good must not hold the migration for ever.
-    if (primary != null && standby != null && hasDiverged(primary, standby)) {
-      return true;
-    }
     if (primary != null && primary.epoch() >= context.getEpoch().number()) {
       return false;
     }
@@ -100,17 +106,29 @@ final class PrimaryCheck {
         : standby.epoch() > (primary == null ? 0 : primary.epoch());
   }
 
-  /** A restored primary notices its divergence only once it has connected. */
-  private static boolean hasDiverged(ShardStatus primary, ShardStatus standby) {
+  /** Returns why the standby of {@code shard} may have writes that its running primary lacks. */
+  private static Optional<String> findDivergence(
+      LeaderContext context, EpochTracker epochs, int shard) {
+    Site site = context.getEpoch().primarySite();
+    ShardStatus primary = context.shards().getStatus(site, shard);
+    if (primary == null) {
+      return Optional.empty();
+    }
+    ShardStatus standby = context.shards().getStatus(site.getOther(), shard);
     ShardStatus.Replication.State state = primary.replication().state();
-    return state == ShardStatus.Replication.State.DIVERGED
+    if (state == ShardStatus.Replication.State.DIVERGED
         || (state == ShardStatus.Replication.State.CONNECTING
-            && standby.position() > primary.position());
+            && standby != null
+            && standby.position() > primary.position())) {
+      return Optional.of("has diverged from its standby");
+    }
+    // No detach can precede the rollback of a pending epoch, whose stream may never have begun.
+    return epochs.isActive() ? context.shards().findDivergenceRisk(primary) : Optional.empty();
   }
 
   /** Returns the refusal of a command whose gate has stayed closed. */
-  Optional<String> findFault() {
-    Gate gate = createGate(context, epochs);
+  Optional<String> findFault(Command.Goal command) {
+    Gate gate = createGate(context, epochs, command);
     if (gate.open()) {
       lastOpenNanos = context.loop().nanoTime();
     }

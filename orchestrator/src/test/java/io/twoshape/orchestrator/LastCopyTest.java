@@ -26,7 +26,7 @@ class LastCopyTest {
     cluster.runForSeconds(1);
     cluster.store.silentSites = Set.of(cluster.getEpoch().primarySite());
 
-    cluster.assertRefused(new Command.Detach(true), "may have its only copy");
+    cluster.assertRefused(new Command.Detach(true, true), "may have its only copy");
 
     assertThat(cluster.getEpoch().replicating()).isTrue();
   }
@@ -90,15 +90,23 @@ class LastCopyTest {
     cluster.assertRefused(new Command.Detach(true), "has diverged");
   }
 
-  @Test
-  void divergedShardDoesNotHoldARollbackOnceItsStandbyIsStopped() {
+  /** A restored primary that has never reached its standby cannot know that it has diverged. */
+  @ParameterizedTest
+  @EnumSource(names = {"DIVERGED", "CONNECTING"})
+  void stoppedStandbyOfARestoredPrimaryIsGivenUpOnlyWithAcceptLoss(State state) {
     cluster.migrateTo(Phase.EXPAND);
-    cluster.store.getShard(Site.A, 2).streamState = State.DIVERGED;
-    cluster.runForSeconds(1);
-    CommandRequest rollback = cluster.assertBlocked(new Command.Rollback(null, true), "primary");
-
+    cluster.store.getShard(Site.A, 2).streamState = state;
     cluster.store.silentSites = Set.of(Site.B);
-    cluster.assertDone(rollback);
+    cluster.runForSeconds(5);
+
+    var _ = cluster.assertBlocked(new Command.Rollback(null, true), "primary: shard 2");
+    cluster.runCommand(new Command.Cancel());
+    cluster.assertRefused(new Command.Detach(true), "detach --accept-loss");
+    assertThat(cluster.getEpoch().replicating()).isTrue();
+
+    cluster.runCommand(new Command.Detach(true, true));
+    cluster.runCommand(new Command.Rollback(null, true));
+    assertThat(cluster.getEpoch().phase()).isEqualTo(Phase.BASELINE);
   }
 
   @Test

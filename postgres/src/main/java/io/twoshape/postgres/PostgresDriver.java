@@ -222,6 +222,18 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   }
 
   @Override
+  public Optional<String> findDivergenceRisk(ShardStatus primary) {
+    Optional<Boolean> hasAllCommits = controllers.get(primary.shard()).findLastCopyResult();
+    if (hasAllCommits.isEmpty()) {
+      return Optional.of("has not been inspected yet");
+    }
+    return hasAllCommits.get()
+        ? Optional.empty()
+        : Optional.of(
+            "may have been restarted or restored since the sites were last found equal; run 'migrate verify' while the standby streams");
+  }
+
+  @Override
   public Capabilities getCapabilities() {
     return new Capabilities(/* hasCatalog= */ true);
   }
@@ -293,7 +305,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
     if (!step.equals(waitingStep)) {
       waitingStep = step;
       Epoch to = Transitions.applyTransition(from, transition);
-      boolean hasGates = !listGates(new GateQuery(transition, from, to, false, false)).isEmpty();
+      boolean hasGates = (from.replicating() && !to.replicating()) || !listGates(new GateQuery(transition, from, to, false, false)).isEmpty();
       requestGates(
           to.sealed()
               ? GateRequest.Kind.CUTOVER

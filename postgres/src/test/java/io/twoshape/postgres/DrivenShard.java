@@ -278,6 +278,17 @@ final class DrivenShard implements AutoCloseable {
     waitUntil(() -> listProblems().isEmpty());
   }
 
+  /** Returns why a detach would need --accept-loss, as the waiting command sees it. */
+  String describeDivergenceRisk() {
+    return loop.call(
+        () -> {
+          var _ = driver.pollFault(new Transition.Detach(), epoch, false);
+          return Optional.ofNullable(driver.getStatus(epoch.primarySite(), 0))
+              .map(status -> driver.findDivergenceRisk(status).orElse(""))
+              .orElse("the primary does not answer");
+        });
+  }
+
   Optional<String> findSealRefusal() {
     return loop.call(() -> driver.findSealRefusal());
   }

@@ -2,14 +2,12 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus.Replication.State;
-import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.replication.LostCommits;
 import io.twoshape.postgres.sql.SqlSession;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,15 +58,29 @@ final class RestoredPrimaryIT {
   }
 
   @Test
-  @ExpectedFailure("a diverged primary, which blocks a detach")
-  void fileSnapshotThatLacksACommitWithoutAHeartbeatIsDiverged() throws Exception {
+  void fileSnapshotThatLacksACommitWithoutAHeartbeatHoldsADetach() throws Exception {
     restorePrimary(
         false,
         true,
-        (shard, _) ->
-            await("a diverged primary, which blocks a detach")
-                .atMost(Duration.ofSeconds(3))
-                .until(() -> getState(shard), State.DIVERGED::equals));
+        (shard, _) -> awaitDivergenceRisk(shard));
+  }
+
+  @Test
+  void restartHoldsADetachUntilTheSitesAreVerified() throws Exception {
+    try (TestServer server = TestServer.create();
+        DrivenShard shard = new DrivenShard(TestServer.getShared(Site.A), server)) {
+      shard.createTables(MoveFixture.NOTES);
+      shard.startMigration(MoveFixture.PLAN);
+      shard.advanceTo(Phase.CONTRACT);
+      shard.waitUntil(() -> shard.describeDivergenceRisk().isEmpty());
+
+      server.crash();
+      server.start();
+      awaitDivergenceRisk(shard);
+
+      assertThat(shard.verifyRows().mismatch()).isEmpty();
+      shard.waitUntil(() -> shard.describeDivergenceRisk().isEmpty());
+    }
   }
 
   @Test
@@ -186,6 +198,10 @@ final class RestoredPrimaryIT {
         server.start();
       }
     }
+  }
+
+  private static void awaitDivergenceRisk(DrivenShard shard) {
+    shard.waitUntil(() -> shard.describeDivergenceRisk().contains("restarted or restored"));
   }
 
   private static void assertRecopyIsRefused(DrivenShard shard, String message) {

@@ -269,6 +269,11 @@ public final class MigrateCommand {
               names = {"-y", "--yes"},
               description = "Skip the confirmation that a running site move needs.")
           boolean yes,
+      @Option(
+              names = "--accept-loss",
+              description =
+                  "Give up a standby that may have writes which a restored primary has lost.")
+          boolean acceptLoss,
       @Mixin StepOptions step) {
     Status status = openSession().getClient().getStatus();
     boolean abandonsMove =
@@ -276,7 +281,7 @@ public final class MigrateCommand {
             && status.migration().targetSite() != null
             && status.phase() != Phase.BASELINE
             && status.phase() != Phase.CONTRACT;
-    Detach detach = new Detach(abandonsMove);
+    Detach detach = new Detach(abandonsMove, acceptLoss);
     if (abandonsMove && !step.dryRun) {
       Confirmation.confirmDetach(status, yes);
       // The prompt has named the site that stays primary.

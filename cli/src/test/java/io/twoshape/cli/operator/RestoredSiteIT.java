@@ -60,6 +60,8 @@ class RestoredSiteIT {
 
       assertThat(cluster.getStatus().phase()).isEqualTo(Phase.DUAL_SHAPE);
       assertThat(cluster.runCommand(1, recover).errors()).contains("needs no recovery");
+      assertThat(cluster.runCommand(1, "migrate detach --yes").errors()).contains("--accept-loss");
+      cluster.runCommand(0, "migrate detach --yes --accept-loss");
       cluster.runCommand(0, "migrate rollback --to baseline --force");
     }
   }

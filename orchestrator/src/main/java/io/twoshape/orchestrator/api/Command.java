@@ -25,7 +25,7 @@ public sealed interface Command {
       case Amend amend -> "migrate amend " + amend.fileName();
       case Rollback rollback -> "migrate rollback" + formatOptions(rollback);
       case Verify _ -> "migrate verify";
-      case Detach detach -> "migrate detach" + (detach.abandonMove() ? " --yes" : "");
+      case Detach detach -> "migrate detach" + (detach.abandonMove() ? " --yes" : "") + (detach.acceptLoss() ? " --accept-loss" : "");
       case Discard discard ->
           "migrate discard"
               + (discard.table() == null ? "" : " --table " + discard.table())
@@ -168,9 +168,14 @@ public sealed interface Command {
    *
    * @param abandonMove confirms that a running migration gives up its cutover and the way back, and
    *     continues at the current primary site
+   * @param acceptLoss whether to give up a standby that may have writes which the primary has lost
    */
   @Tag(5)
-  record Detach(@Since(3) boolean abandonMove) implements Goal {
+  record Detach(@Since(3) boolean abandonMove, @Since(5) boolean acceptLoss) implements Goal {
+    public Detach(boolean abandonMove) {
+      this(abandonMove, false);
+    }
+
     public Detach() {
       this(false);
     }

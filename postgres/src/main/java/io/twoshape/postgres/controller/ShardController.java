@@ -1,5 +1,6 @@
 package io.twoshape.postgres.controller;
 
+import io.twoshape.postgres.replication.LastCopyInspector;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.twoshape.core.cluster.Site;
@@ -68,6 +69,7 @@ public final class ShardController {
   private final RouteMonitor routeMonitor;
   private final DependencyInspector dependencyInspector;
   private final TableLockMonitor lockMonitor;
+  private final LastCopyInspector lastCopyInspector;
   private final List<Reconciler> steps;
   private final ShardWork bulkJobs;
   private Versions versions = new Versions(List.of(), 0, 0);
@@ -97,6 +99,7 @@ public final class ShardController {
     routeMonitor = new RouteMonitor(term);
     dependencyInspector = new DependencyInspector(term);
     lockMonitor = new TableLockMonitor(term);
+    lastCopyInspector = new LastCopyInspector(term, () -> streamSetup.getStream().state());
     scheduler.addPoll(standbyGuard, this::getEpoch);
     scheduler.addPoll(
         new UsageMonitor(term, (sample, times) -> usage.addSample(shard.index(), sample, times)),
@@ -132,6 +135,13 @@ public final class ShardController {
         dependencyInspector, () -> List.of(getDatabaseInputs(), orders.gateRequest()));
     scheduler.addPoll(
         lockMonitor, () -> List.of(getDatabaseInputs(), lockMonitor.trackRequest(orders)));
+    scheduler.addInspection(
+        lastCopyInspector,
+        () ->
+            List.of(
+                getDatabaseInputs(),
+                streamSetup.getStream().state(),
+                lastCopyInspector.trackRequest(orders)));
     shard.listSites().forEach(site -> addSiteSteps(site, drainTimeout));
     steps = scheduler.listReconcilers();
   }
@@ -210,6 +220,11 @@ public final class ShardController {
         .installer()
         .findLogConflict()
         .map(text -> term.shard().locateMessage(site, text));
+  }
+
+  /** Returns whether the primary is known to have its standby's commits, if it was inspected. */
+  public Optional<Boolean> findLastCopyResult() {
+    return lastCopyInspector.findResult(orders);
   }
 
   public ShardReport createReport() {

@@ -22,7 +22,8 @@ record StandbyLoss(Harness harness, RandomGenerator random) {
     lostNodes.forEach(cluster::retireNode);
     harness.coverage.count("fault: standby machines lost permanently");
     if (harness.epochs.getLatest().replicating() && random.nextBoolean()) {
-      harness.runCommand(new Command.Detach(true));
+      // A leader that was elected after the loss cannot show that it has the standby's writes.
+      harness.runCommand(new Command.Detach(true, true));
     }
     newNodes.forEach(node -> harness.runCommand(new Command.AddNode(node.getInfo())));
     lostNodes.forEach(node -> harness.runCommand(new Command.RemoveNode(node.getId())));
