@@ -55,11 +55,12 @@ final class EpochReplay {
     boolean lacksHandover = state.primarySince() != current.primarySince();
     if (lacksHandover && state.drainedEpoch() != current.primarySince() - 1) {
       throw new DatabaseException(
-          "the database is an old copy that has not drained the seal of epoch %s, so it lacks the writes that site %s accepted before; restore a backup of this site from epoch %s or later"
+          "the database is an old copy that has not drained the seal of epoch %s, so it lacks the writes that site %s accepted before; restore a backup of this site from epoch %s or later, or run 'twoshape cluster promote --lost-site %s'"
               .formatted(
                   current.primarySince() - 1,
                   current.primarySite().getOther(),
-                  current.primarySince()));
+                  current.primarySince(),
+                  current.primarySite()));
     }
 
     long number = state.lastNumber() + 1;

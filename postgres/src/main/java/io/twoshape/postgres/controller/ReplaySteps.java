@@ -24,7 +24,7 @@ final class ReplaySteps {
   /**
    * A state that a table must reach before its state in the current epoch.
    *
-   * @param attempt the tables of one attempt take their steps together, the oldest attempt first
+   * @param attempt the tables of one attempt take their steps together: first the running one, and then the oldest
    */
   private record TableStep(long attempt, Table table) {}
 
@@ -35,10 +35,12 @@ final class ReplaySteps {
    * epoch {@code number}. Throws {@link DatabaseException} if no sequence of steps exists.
    */
   static Epoch planNextEpoch(Epoch recorded, Epoch current, long number) {
+    List<Table> running = Transitions.listChangingTables(recorded);
+    long runningAttempt = running.isEmpty() ? 0 : getMigration(running.getFirst()).attempt();
     List<TableStep> steps =
         current.tables().stream()
             .flatMap(table -> findStep(recorded, table).stream())
-            .sorted(Comparator.comparingLong(TableStep::attempt))
+            .sorted(Comparator.comparing((TableStep step) -> step.attempt() != runningAttempt).thenComparingLong(TableStep::attempt))
             .toList();
     if (steps.isEmpty()) {
       return current;
@@ -47,9 +49,8 @@ final class ReplaySteps {
     long attempt = steps.getFirst().attempt();
     List<Table> changed =
         steps.stream().filter(step -> step.attempt() == attempt).map(TableStep::table).toList();
-    // An epoch has one running attempt, so one that had ended before this step must end first.
-    List<Table> running = Transitions.listChangingTables(recorded);
-    if (!running.isEmpty() && changed.stream().noneMatch(table -> hasTable(running, table))) {
+    // An epoch has one running attempt, whose tables share a stage. So it had ended before this step.
+    if (!running.isEmpty() && !isOneStepOf(running, changed)) {
       changed = running.stream().map(ReplaySteps::endAttempt).toList();
     }
     List<Table> replaced = changed;
@@ -214,6 +215,16 @@ final class ReplaySteps {
       case FLIPPED, SOURCE_DISABLED -> Phase.SITE_CUTOVER;
       case CONTRACTED -> Phase.CONTRACT;
     };
+  }
+
+  private static boolean isOneStepOf(List<Table> running, List<Table> changed) {
+    return running.size() == changed.size()
+        && changed.stream().allMatch(table -> hasTable(running, table))
+        && changed.stream()
+                .map(table -> Optional.ofNullable(table.migration()).map(Migration::stage))
+                .distinct()
+                .count()
+            == 1;
   }
 
   private static boolean hasTable(List<Table> tables, Table table) {
