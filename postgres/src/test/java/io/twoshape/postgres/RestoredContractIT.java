@@ -74,6 +74,25 @@ final class RestoredContractIT {
     }
   }
 
+  @Test
+  void standbyThatIsCopiedBehindTheLossFenceAcceptsALossyWriteAfterARollback() throws Exception {
+    try (MoveFixture move = new MoveFixture(new DrivenShard())) {
+      DrivenShard shard = move.shard();
+      shard.createTables(ORDERS);
+      shard.startMigration(PLAN.replace("access: table", "access: table, target_site: b"));
+      shard.advanceTo(Phase.SITE_CUTOVER);
+      assertThat(shard.fenceLoss()).isOne();
+      move.recopyStandby(false);
+      shard.waitUntil(
+          () -> !shard.queryAsAdmin(Site.A, "SELECT srrelid FROM pg_subscription_rel").isEmpty());
+
+      assertThat(shard.verifyRows().mismatch()).isEmpty();
+      shard.rollBackTo(Phase.READ_FLIP);
+
+      move.runSql(Site.A, "app", "UPDATE t SET total = 2.001 WHERE id = 2");
+    }
+  }
+
   private static List<String> queryRow(DrivenShard shard, String expression) {
     return shard.queryAsAdmin(Site.A, "SELECT " + expression + " FROM t WHERE id = 1");
   }

@@ -1,5 +1,9 @@
 package io.twoshape.postgres.replication;
 
+import io.twoshape.postgres.shape.ShapeScripts;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.epoch.Phase;
 import com.google.common.collect.Sets;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus.Replication.State;
@@ -203,6 +207,13 @@ public final class StreamSetup extends Reconciler {
     String followedTables =
         primary.session().queryTexts("SELECT twoshape.read_followed_tables()").getFirst();
     String schema = SchemaDump.dumpSchema(primary.session());
+    // The dump may have the loss fence of a contract that is then cancelled.
+    String fenceRemoval =
+        epoch.phase() != Phase.SITE_CUTOVER
+            ? ""
+            : ShapeLayout.findAllInstalled(primary.session(), Transitions.listChangingTables(epoch))
+                .map(layouts -> ShapeScripts.planLossFence(layouts, 0))
+                .orElse("");
     // The standby runs the scripts after scriptEpoch, so the dump must contain none of them.
     primary.session().execute(primary.fence());
     // The dump changes session settings.
@@ -211,6 +222,7 @@ public final class StreamSetup extends Reconciler {
           term.formatFence(epoch)
               + """
               SELECT twoshape.pin_settings(), twoshape.run_script(?);
+              SELECT twoshape.run_script(?);
               UPDATE twoshape.control SET copy_id = ?, script_epoch = ?;
               SELECT twoshape.drop_constraints(ARRAY(SELECT twoshape.list_unvalidated_constraints()));
               INSERT INTO twoshape.site_copy DEFAULT VALUES;
@@ -218,6 +230,7 @@ public final class StreamSetup extends Reconciler {
               """
               + TableAdaptations.INSERT_RECORDS,
           schema,
+          fenceRemoval,
           copyId,
           scriptEpoch,
           followedTables,
