@@ -373,6 +373,41 @@ final class SitePromotionIT {
   }
 
   @Test
+  void siteThatIsRestoredFromDuringItsCopyWaitsForTheOtherSite() {
+    shard.createTables(MoveFixture.NOTES);
+    move.prepareCutover();
+    move.endTerm();
+    // The primary subscribes only once the copy is complete.
+    move.runSql(
+        Site.A,
+        "admin",
+        "UPDATE twoshape.timeline SET id = 'earlier'; DELETE FROM pg_subscription_rel");
+    allowConnections(Site.B, false);
+
+    shard.startNextTerm();
+
+    move.awaitProblem("site b may have been promoted");
+    assertThatThrownBy(() -> move.runSql(Site.A, "app", "INSERT INTO notes VALUES (1, 'lost')"))
+        .hasMessageContaining("has not confirmed");
+    shard.endTerm();
+    allowConnections(Site.B, true);
+  }
+
+  @Test
+  void exportOfARestartedSiteTrustsNoTransactionId() {
+    shard.createTables(MoveFixture.NOTES + "INSERT INTO notes VALUES (1, 'seems shared')");
+    move.prepareCutover();
+    move.endTerm();
+    openWithoutLeader(Site.B);
+    assertThat(exportRows(null, false)).isEmpty();
+
+    // This is what the confirmation of a restored server leaves.
+    move.runSql(Site.A, "admin", "UPDATE twoshape.timeline SET id = 'later'");
+
+    assertThat(exportRows(null, false)).singleElement().asString().contains("seems shared");
+  }
+
+  @Test
   void formerSourceFollowsAHandoverAndGetsTheNewPrimarysState() {
     shard.createTables(MoveFixture.NOTES + "CREATE SEQUENCE tickets");
     move.prepareCutover();

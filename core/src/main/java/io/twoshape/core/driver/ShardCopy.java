@@ -2,6 +2,7 @@ package io.twoshape.core.driver;
 
 import io.twoshape.core.epoch.Promotions;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What one site holds of one shard, as a promotion needs to know it.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param epoch the number of the shard's committed epoch
  * @param position the shard's last commit
  * @param endPositions the last commit before each of the shard's promotions
+ * @param timelines the newest ones, oldest first
  * @param attemptId the last promotion that was prepared or cancelled, or 0
  * @param detached whether the shard has recorded that the stream to its copy ended
  * @param serving whether the shard accepts writes
@@ -23,6 +25,7 @@ public record ShardCopy(
     long epoch,
     long position,
     List<Long> endPositions,
+    List<Timeline> timelines,
     int attemptId,
     Preparation preparation,
     boolean detached,
@@ -31,6 +34,9 @@ public record ShardCopy(
     String mismatch,
     long contactAgeMillis) {
   public static final long AGE_UNKNOWN = -1;
+
+  /** The commits of one leader. A restored primary uses their positions again. */
+  public record Timeline(long firstPosition, long id) {}
 
   /** Whether the shard has stopped for promotion {@code attemptId}. */
   public enum Preparation {
@@ -44,9 +50,19 @@ public record ShardCopy(
     return preparation != Preparation.NONE && attemptId == promotionId;
   }
 
-  /** Returns whether the shard has the commit {@code version} of a site that it has replaced. */
-  public boolean hasInherited(long version) {
+  /** Returns whether the shard has the commit {@code version} of {@code lost}, which it has replaced. */
+  public boolean hasInherited(ShardCopy lost, long version) {
     return endPositions.stream()
-        .anyMatch(end -> version <= end && Promotions.haveSameId(version, end));
+            .anyMatch(end -> version <= end && Promotions.haveSameId(version, end))
+        && findTimelineId(version)
+            .flatMap(id -> lost.findTimelineId(version).map(id::equals))
+            .orElse(true);
+  }
+
+  private Optional<Long> findTimelineId(long version) {
+    return timelines.stream()
+        .filter(timeline -> timeline.firstPosition() <= version)
+        .map(Timeline::id)
+        .reduce((earlier, later) -> later);
   }
 }

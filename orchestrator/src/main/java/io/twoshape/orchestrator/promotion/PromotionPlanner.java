@@ -133,7 +133,12 @@ public final class PromotionPlanner {
       throw createRefusal("is detached: its shards have recorded the end of their stream");
     }
     // The nodes delete their logs for a confirmed attempt, which has passed these checks.
+    // A site that is restored from before its own promotion has deleted them on hearing of that.
+    boolean wasPromoted =
+        known.ids().stream()
+            .anyMatch(id -> Promotions.getSite(id) == survivor && id / 2 > lastCounter);
     if (standby
+        && !wasPromoted
         && control.loggedEpoch().number() == 0
         && copy.shards().get(0).preparation() != ShardCopy.Preparation.IRREVOCABLE) {
       throw new CommandRefusedException(

@@ -36,6 +36,12 @@ public record LostRowReader(
       ORDER BY name
       """;
 
+  /** A server that has been restored or has failed over uses transaction ids a second time. */
+  private static final String HAS_RESTARTED =
+      """
+      SELECT EXISTS (SELECT FROM twoshape.timeline, twoshape.control WHERE compared_timeline IS DISTINCT FROM twoshape.identify_database(id))
+      """;
+
   /**
    * What the promoted site has received.
    *
@@ -62,8 +68,10 @@ public record LostRowReader(
         throw new DatabaseException("--table " + tableName + " names no table");
       }
 
+      Survivor comparable =
+          session.queryBoolean(HAS_RESTARTED) ? new Survivor("", survivor.tables()) : survivor;
       return tables.stream()
-          .mapToLong(table -> readTable(session, formatQuery(shard, table, survivor), onPage))
+          .mapToLong(table -> readTable(session, formatQuery(shard, table, comparable), onPage))
           .sum();
     } catch (DatabaseException e) {
       throw new ClusterException(shard.locateMessage(lostSite, e.getMessage()), e);

@@ -16,11 +16,11 @@ import java.util.Optional;
  * and keeps a leader of the lost site from opening the former primary. It is thread-safe.
  */
 public final class PromotionGuard {
-  /** A standby cannot be promoted before the primary has subscribed to it. */
+  /** Even an unfinished copy may be that of a backup, whose standby has become the primary since. */
   private static final String NEEDS_STANDBY_ANSWER =
       """
       SELECT EXISTS (SELECT FROM twoshape.timeline WHERE table_id = tableoid AND id <> twoshape.get_timeline())
-        AND EXISTS (SELECT FROM pg_subscription_rel)
+        AND EXISTS (SELECT FROM twoshape.control WHERE copy_id IS NOT NULL)
       """;
 
   private static final String HAS_LATER_HANDOVER = "SELECT primary_since > ? FROM twoshape.control";

@@ -93,6 +93,9 @@ final class ShardPromoter {
         state.getCommittedEpoch().number(),
         state.getPosition(),
         state.getPromotion().endPositions(),
+        state.getTimelines().starts().stream()
+            .map(start -> new ShardCopy.Timeline(start.position(), start.id()))
+            .toList(),
         state.getPromotion().attemptId(),
         state.getPromotion().preparation(),
         isDetached(),

@@ -378,6 +378,16 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   }
 
   @Override
+  public boolean isSiteConfirmedFor(Epoch committed) {
+    return promotions.isConfirmed() && promotions.isConfirmedFor(committed);
+  }
+
+  @Override
+  public void onControlEpoch(long number) {
+    promotions.onControlEpoch(number);
+  }
+
+  @Override
   public void onSiteMessage(int senderId, ControlMessage.SiteMessage message) {
     promotions.onMessage(senderId, message);
   }

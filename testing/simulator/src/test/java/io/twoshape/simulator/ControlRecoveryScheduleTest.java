@@ -258,7 +258,8 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
 
   private void assertMigrationContinuesAt(Site site) {
     writeRow(createPut(findKey(0), "status", "new"));
-    harness.runCommand(new Command.Detach(true));
+    // A shard leader that was elected after the loss cannot show that it has the standby's writes.
+    harness.runCommand(new Command.Detach(true, true));
     rollBackTo(Phase.DUAL_SHAPE);
 
     assertThat(getEpoch().primarySite()).isEqualTo(site);

@@ -204,9 +204,10 @@ class PromotionScheduleTest extends ScriptedCluster {
     runMillis(5000);
 
     ShardCopy survivor = promotion.readCopy().shards().getFirst();
+    ShardCopy lost = new SimPromotion(harness, Site.B).readCopy().shards().getFirst();
     assertThat(scanFencedShard(Site.A))
         .hasSizeGreaterThan(1)
-        .filteredOn(row -> !survivor.hasInherited(row.version()))
+        .filteredOn(row -> !survivor.hasInherited(lost, row.version()))
         .extracting(VersionedRow::key)
         .containsExactly(KEY);
     returnAndEmpty(Site.A);
@@ -326,8 +327,8 @@ class PromotionScheduleTest extends ScriptedCluster {
 
     // The export of the lost site omits only the rows that the first promotion inherited.
     ShardCopy shard = promotion.readCopy().shards().getFirst();
-    assertThat(shard.hasInherited(position)).isTrue();
-    assertThat(shard.hasInherited(position + 1)).isFalse();
+    assertThat(shard.hasInherited(shard, position)).isTrue();
+    assertThat(shard.hasInherited(shard, position + 1)).isFalse();
     writeNewRow("v1");
     returnAndEmpty(Site.A);
   }

@@ -51,6 +51,9 @@ public final class ControlLink {
     /** Delivers committed epochs in ascending order. It may skip some. */
     void onEpoch(Epoch epoch);
 
+    /** Delivers the epoch that a control leader names, which may be older than the node's. */
+    default void onControlEpoch(long number) {}
+
     /**
      * Asks the local shard leaders to refuse the seal that precedes the uncommitted {@code abort}.
      */
@@ -211,6 +214,8 @@ public final class ControlLink {
     }
     if (message instanceof Order received) {
       if (epoch.number() > 0 || checkFirstOrder(received)) {
+        node.onControlEpoch(
+            received.epoch() == null ? received.work().epoch() : received.epoch().epoch().number());
         acceptEpoch(resolveEpoch(received.epoch()));
         acceptOrder(sender.id(), received);
       }

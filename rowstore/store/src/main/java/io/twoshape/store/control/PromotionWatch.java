@@ -34,7 +34,13 @@ public final class PromotionWatch {
   private Promotions known = Promotions.NONE;
   private long nonce = NO_NONCE;
   private boolean confirmed;
-  private long announcedEpoch;
+  private Epoch announced = Epoch.INITIAL;
+
+  /**
+   * The last epoch without a standby, or the last of those that a control leader has sent one by one
+   * since. A move that began by then has had this process as its witness, so it needs no answer.
+   */
+  private long witnessedEpoch;
 
   /** The lowest epoch of any answer. */
   private long answeredEpoch = Long.MAX_VALUE;
@@ -60,15 +66,37 @@ public final class PromotionWatch {
   }
 
   public boolean isConfirmed() {
-    return confirmed;
+    return isConfirmedFor(announced);
+  }
+
+  /** A shard can have a later epoch than control nodes that were restored from a backup. */
+  public boolean isConfirmedFor(Epoch epoch) {
+    if (confirmed || witnessedEpoch == 0) {
+      return confirmed;
+    }
+    return !epoch.replicating()
+        || (epoch.copyId() == 0 ? epoch.number() : epoch.copyId()) <= witnessedEpoch;
+  }
+
+  /** Takes the epoch of the control leader's order, before {@link #onEpoch} does. */
+  public void onControlEpoch(long number) {
+    if (witnessedEpoch > 0 && number == witnessedEpoch + 1) {
+      witnessedEpoch = number;
+      if (!confirmed && number <= announced.number()) {
+        onChanged.run();
+      }
+    }
   }
 
   /** Without a standby, no other site can be promoted. */
   public void onEpoch(Epoch announced) {
     known = known.addAll(announced.promotions());
-    announcedEpoch = announced.number();
-    confirmed |= !announced.replicating() || announcedEpoch >= answeredEpoch;
-    if (!confirmed && nonce == NO_NONCE) {
+    this.announced = announced;
+    if (!announced.replicating()) {
+      witnessedEpoch = Math.max(witnessedEpoch, announced.number());
+    }
+    confirmed |= announced.number() >= answeredEpoch;
+    if (!isConfirmed() && nonce == NO_NONCE) {
       sendQueries();
     }
   }
@@ -87,7 +115,7 @@ public final class PromotionWatch {
       case ControlMessage.SiteReply reply -> {
         if (!confirmed && reply.nonce() == nonce) {
           answeredEpoch = Math.min(answeredEpoch, reply.epoch());
-          confirmed = announcedEpoch >= answeredEpoch;
+          confirmed = announced.number() >= answeredEpoch;
           changed |= confirmed;
         }
       }
@@ -100,7 +128,7 @@ public final class PromotionWatch {
   /** A fenced node keeps asking, so that the other site learns of a conflicting promotion. */
   private void queryPeers() {
     addStoredPromotions();
-    if ((!confirmed && nonce != NO_NONCE)
+    if ((!isConfirmed() && nonce != NO_NONCE)
         || replicas.get().stream().anyMatch(ShardContext::isFenced)) {
       sendQueries();
     }
@@ -126,7 +154,7 @@ public final class PromotionWatch {
 
   private void answerQuery(int senderId, ControlMessage.SiteQuery query) {
     if (shardMaps.get().getNodeIds(NodeInfo.Role.STORE, self.site()).contains(senderId)) {
-      if (confirmed) {
+      if (confirmed || (announced.replicating() && isConfirmed())) {
         sendReply(senderId, query);
       }
       return;
@@ -152,7 +180,7 @@ public final class PromotionWatch {
     long epoch =
         replicas.get().stream()
             .mapToLong(replica -> replica.state().getCommittedEpoch().number())
-            .reduce(announcedEpoch, Math::max);
+            .reduce(announced.number(), Math::max);
     network.send(
         nodeId, ControlMessage.PROTOCOL, new ControlMessage.SiteReply(query.nonce(), known, epoch));
   }

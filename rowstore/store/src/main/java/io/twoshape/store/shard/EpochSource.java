@@ -22,6 +22,11 @@ public interface EpochSource {
     return true;
   }
 
+  /** As {@link #isSiteConfirmed}, for a shard that has committed {@code epoch}. */
+  default boolean isSiteConfirmedFor(Epoch epoch) {
+    return isSiteConfirmed();
+  }
+
   /** Asks the control nodes for a newer epoch. */
   void fetchEpoch();
 
