@@ -9,6 +9,6 @@
 **Fix.** A primary with a later epoch or term closes the gate `control-log`, and status names the recovery. That now runs beside a leader if a database is ahead, and begins an incarnation above the database's term.
 A copy from the current epoch needs it too, if the node has been restarted more often since than it is after the restore.
 
-**Remains.** If the database is unreachable after the restore, a rollback can still commit an epoch that the database already has.
+If the database is unreachable after the restore, a rollback can still commit an epoch that the database already has. The installer refuses it if the phases differ, and status asks for another restore.
 
-**Tests.** `EpochRestoreIT` and `ControlRecoveryTest.continuesFromTheEpochOfAnExternalDatabaseOrRefuses`.
+**Tests.** `EpochRestoreIT`, `RestoredContractIT` and `ControlRecoveryTest.continuesFromTheEpochOfAnExternalDatabaseOrRefuses`.

@@ -1,9 +1,9 @@
 package io.twoshape.orchestrator;
 
-import io.twoshape.orchestrator.api.Command;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.orchestrator.api.Command;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;

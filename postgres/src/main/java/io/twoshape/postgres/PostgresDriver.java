@@ -305,7 +305,9 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
     if (!step.equals(waitingStep)) {
       waitingStep = step;
       Epoch to = Transitions.applyTransition(from, transition);
-      boolean hasGates = (from.replicating() && !to.replicating()) || !listGates(new GateQuery(transition, from, to, false, false)).isEmpty();
+      boolean hasGates =
+          (from.replicating() && !to.replicating())
+              || !listGates(new GateQuery(transition, from, to, false, false)).isEmpty();
       requestGates(
           to.sealed()
               ? GateRequest.Kind.CUTOVER

@@ -3,8 +3,10 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.postgres.RestoreFixture.Backup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,26 @@ final class RestoredContractIT {
       shard.rollBackTo(Phase.READ_FLIP);
 
       move.runSql(Site.A, "app", "UPDATE t SET total = 2.001 WHERE id = 2");
+    }
+  }
+
+  @Test
+  void rollbackOfARestoredControlLogDoesNotPassForTheContractOfTheSameNumber() throws Exception {
+    try (RestoreFixture fixture = new RestoreFixture()) {
+      DrivenShard shard = fixture.shard;
+      shard.createTables(ORDERS.replace("1.255", "1.25"));
+      shard.startMigration(PLAN);
+      shard.advanceTo(Phase.SITE_CUTOVER);
+      Epoch restored = shard.getEpoch();
+      shard.takeStep(new Transition.Advance(false));
+      shard.endTerm();
+
+      shard.commitEpoch(
+          Transitions.applyTransition(restored, new Transition.Rollback(false, false)));
+      shard.startNextTerm();
+
+      fixture.awaitProblem("restore the control nodes again");
+      assertThat(shard.hasEpoch(Site.A)).isFalse();
     }
   }
 

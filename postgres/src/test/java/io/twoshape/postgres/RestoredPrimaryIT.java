@@ -59,10 +59,7 @@ final class RestoredPrimaryIT {
 
   @Test
   void fileSnapshotThatLacksACommitWithoutAHeartbeatHoldsADetach() throws Exception {
-    restorePrimary(
-        false,
-        true,
-        (shard, _) -> awaitDivergenceRisk(shard));
+    restorePrimary(false, true, (shard, _) -> awaitDivergenceRisk(shard));
   }
 
   @Test

@@ -50,7 +50,10 @@ public record ShardCopy(
     return preparation != Preparation.NONE && attemptId == promotionId;
   }
 
-  /** Returns whether the shard has the commit {@code version} of {@code lost}, which it has replaced. */
+  /**
+   * Returns whether the shard has the commit {@code version} of {@code lost}, which it has
+   * replaced.
+   */
   public boolean hasInherited(ShardCopy lost, long version) {
     return endPositions.stream()
             .anyMatch(end -> version <= end && Promotions.haveSameId(version, end))

@@ -127,12 +127,13 @@ public interface ShardDriver {
   boolean isReplicated(ShardStatus status);
 
   /**
-   * Returns why the shard that sent {@code primary} may be a backup that lacks writes of its standby,
-   * and how to find out. A restored primary notices that only once it has connected.
+   * Returns why the shard that sent {@code primary} may be a backup that lacks writes of its
+   * standby, and how to find out. A restored primary notices that only once it has connected.
    */
   default Optional<String> findDivergenceRisk(ShardStatus primary) {
     return primary.replication().state() == ShardStatus.Replication.State.CONNECTING
-        ? Optional.of("has not reached its standby since its last election; start the standby's nodes")
+        ? Optional.of(
+            "has not reached its standby since its last election; start the standby's nodes")
         : Optional.empty();
   }
 }

@@ -25,7 +25,10 @@ public sealed interface Command {
       case Amend amend -> "migrate amend " + amend.fileName();
       case Rollback rollback -> "migrate rollback" + formatOptions(rollback);
       case Verify _ -> "migrate verify";
-      case Detach detach -> "migrate detach" + (detach.abandonMove() ? " --yes" : "") + (detach.acceptLoss() ? " --accept-loss" : "");
+      case Detach detach ->
+          "migrate detach"
+              + (detach.abandonMove() ? " --yes" : "")
+              + (detach.acceptLoss() ? " --accept-loss" : "");
       case Discard discard ->
           "migrate discard"
               + (discard.table() == null ? "" : " --table " + discard.table())

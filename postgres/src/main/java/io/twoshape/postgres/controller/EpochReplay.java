@@ -52,6 +52,14 @@ final class EpochReplay {
   static PendingEpoch prepareNextEpoch(SqlSession session, long term, Epoch current) {
     State state = readState(session);
     Optional<Epoch> recorded = findRecordedEpoch(session);
+    // A rollback needs no answer from a database that is down.
+    if (recorded
+        .filter(own -> own.number() == current.number() && own.phase() != current.phase())
+        .isPresent()) {
+      throw new DatabaseException(
+          "epoch %s has phase %s in the database, and phase %s in the control log, which was restored and has taken a step since; restore the control nodes again, and follow 'migrate status'"
+              .formatted(current.number(), recorded.get().phase(), current.phase()));
+    }
     boolean lacksHandover = state.primarySince() != current.primarySince();
     if (lacksHandover && state.drainedEpoch() != current.primarySince() - 1) {
       throw new DatabaseException(

@@ -24,7 +24,8 @@ final class ReplaySteps {
   /**
    * A state that a table must reach before its state in the current epoch.
    *
-   * @param attempt the tables of one attempt take their steps together: first the running one, and then the oldest
+   * @param attempt the tables of one attempt take their steps together: first the running one, and
+   *     then the oldest
    */
   private record TableStep(long attempt, Table table) {}
 
@@ -40,7 +41,9 @@ final class ReplaySteps {
     List<TableStep> steps =
         current.tables().stream()
             .flatMap(table -> findStep(recorded, table).stream())
-            .sorted(Comparator.comparing((TableStep step) -> step.attempt() != runningAttempt).thenComparingLong(TableStep::attempt))
+            .sorted(
+                Comparator.comparing((TableStep step) -> step.attempt() != runningAttempt)
+                    .thenComparingLong(TableStep::attempt))
             .toList();
     if (steps.isEmpty()) {
       return current;
@@ -49,7 +52,8 @@ final class ReplaySteps {
     long attempt = steps.getFirst().attempt();
     List<Table> changed =
         steps.stream().filter(step -> step.attempt() == attempt).map(TableStep::table).toList();
-    // An epoch has one running attempt, whose tables share a stage. So it had ended before this step.
+    // An epoch has one running attempt, whose tables share a stage. So it had ended before this
+    // step.
     if (!running.isEmpty() && !isOneStepOf(running, changed)) {
       changed = running.stream().map(ReplaySteps::endAttempt).toList();
     }

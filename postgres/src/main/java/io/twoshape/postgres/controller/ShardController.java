@@ -1,6 +1,5 @@
 package io.twoshape.postgres.controller;
 
-import io.twoshape.postgres.replication.LastCopyInspector;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.twoshape.core.cluster.Site;
@@ -11,6 +10,7 @@ import io.twoshape.postgres.promotion.PromotionGuard;
 import io.twoshape.postgres.replication.ConsumerFollower;
 import io.twoshape.postgres.replication.CutoverMonitor;
 import io.twoshape.postgres.replication.HeartbeatWriter;
+import io.twoshape.postgres.replication.LastCopyInspector;
 import io.twoshape.postgres.replication.StandbyGuard;
 import io.twoshape.postgres.replication.StreamAuditor;
 import io.twoshape.postgres.replication.StreamMonitor;

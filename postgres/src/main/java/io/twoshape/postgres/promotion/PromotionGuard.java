@@ -16,7 +16,9 @@ import java.util.Optional;
  * and keeps a leader of the lost site from opening the former primary. It is thread-safe.
  */
 public final class PromotionGuard {
-  /** Even an unfinished copy may be that of a backup, whose standby has become the primary since. */
+  /**
+   * Even an unfinished copy may be that of a backup, whose standby has become the primary since.
+   */
   private static final String NEEDS_STANDBY_ANSWER =
       """
       SELECT EXISTS (SELECT FROM twoshape.timeline WHERE table_id = tableoid AND id <> twoshape.get_timeline())

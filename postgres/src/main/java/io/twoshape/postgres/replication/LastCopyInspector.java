@@ -1,9 +1,9 @@
 package io.twoshape.postgres.replication;
 
-import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.core.driver.ShardStatus.Replication.State;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.postgres.term.Inspector;
@@ -39,7 +39,8 @@ public final class LastCopyInspector extends Inspector<Boolean> {
       return Optional.empty();
     }
     SqlSession primary = getSession(epoch.primarySite());
-    if (DriverSchema.readControlRow(primary, term.shard().formatIdentity(epoch.primarySite())).isEmpty()) {
+    if (DriverSchema.readControlRow(primary, term.shard().formatIdentity(epoch.primarySite()))
+        .isEmpty()) {
       return Optional.empty();
     }
     // Release 0.4.0 recorded no timeline.

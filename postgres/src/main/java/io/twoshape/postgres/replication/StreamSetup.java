@@ -1,18 +1,18 @@
 package io.twoshape.postgres.replication;
 
-import io.twoshape.postgres.shape.ShapeScripts;
-import io.twoshape.postgres.shape.ShapeLayout;
-import io.twoshape.core.epoch.Transitions;
-import io.twoshape.core.epoch.Phase;
 import com.google.common.collect.Sets;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus.Replication.State;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.copy.CopyState;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.ShapeScripts;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;

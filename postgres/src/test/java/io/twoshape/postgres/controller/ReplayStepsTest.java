@@ -48,12 +48,16 @@ final class ReplayStepsTest {
 
   private static void checkReplay(Epoch recorded, Epoch current, String description) {
     Epoch installed = recorded;
-    String step = "%s, into %s: %s".formatted(description, describeEpoch(current), describeEpoch(recorded));
+    String step =
+        "%s, into %s: %s".formatted(description, describeEpoch(current), describeEpoch(recorded));
     while (!installed.equals(current)) {
       Epoch next = ReplaySteps.planNextEpoch(installed, current, installed.number() + 1);
       step += " -> " + describeEpoch(next);
       assertThat(next.equals(current) || next.number() < current.number()).as(step).isTrue();
-      assertThat(Transitions.listChangingTables(next).stream().map(ReplayStepsTest::getAttempt).distinct())
+      assertThat(
+              Transitions.listChangingTables(next).stream()
+                  .map(ReplayStepsTest::getAttempt)
+                  .distinct())
           .as(step)
           .hasSizeLessThan(2);
       for (Table table : next.tables()) {
@@ -67,7 +71,8 @@ final class ReplayStepsTest {
   private static boolean canFollow(Table stored, Table next) {
     Migration before = stored == null ? null : stored.migration();
     Migration after = next.migration();
-    if (before != null && (before.stage() == Stage.CONTRACTED || before.stage() == Stage.DISCARDED)) {
+    if (before != null
+        && (before.stage() == Stage.CONTRACTED || before.stage() == Stage.DISCARDED)) {
       return after == null || after.equals(before);
     }
     if (after == null) {

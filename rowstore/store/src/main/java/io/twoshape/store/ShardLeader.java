@@ -192,7 +192,8 @@ final class ShardLeader {
             && !shard.getEpochGap().hasMissedContract();
     boolean epochDue = confirmedPrimary && latest.number() > log.getProposedEpoch().number();
     // A site that is restored from before a cutover must add nothing to the shard's history.
-    if (!timelineBegun && (epochDue || (confirmedPrimary && log.isWritable() && shard.isConfirmed()))) {
+    if (!timelineBegun
+        && (epochDue || (confirmedPrimary && log.isWritable() && shard.isConfirmed()))) {
       timelineBegun = true;
       log.append(new ShardChange.BeginTimeline(node.loop().getRandom().nextLong()));
     }

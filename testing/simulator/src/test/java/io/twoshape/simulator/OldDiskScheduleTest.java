@@ -43,7 +43,9 @@ class OldDiskScheduleTest {
   private final List<SimNode> storesAtA = cluster.getNodes(NodeInfo.Role.STORE, Site.A);
   private final List<SimNode> storesAtB = cluster.getNodes(NodeInfo.Role.STORE, Site.B);
 
-  /** The site's own control leader announces the old epoch, so only the confirmation protects it. */
+  /**
+   * The site's own control leader announces the old epoch, so only the confirmation protects it.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 50, 100, 150, 200})
   void isolatedSiteRestoredWithItsFormerControlVotersServesNothing(int healDelayMillis) {

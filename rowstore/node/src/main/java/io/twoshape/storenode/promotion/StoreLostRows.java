@@ -73,7 +73,12 @@ final class StoreLostRows implements NodeSitePromoter.LostRows {
       Consumer<List<VersionedRow>> onPage) {
     Predicate<VersionedRow> isSelected =
         row ->
-            includesShared || !survivorCopy.get().shards().get(shard).hasInherited(copy.shards().get(shard), row.version());
+            includesShared
+                || !survivorCopy
+                    .get()
+                    .shards()
+                    .get(shard)
+                    .hasInherited(copy.shards().get(shard), row.version());
     List<NodeEntry> nodes = survey.listNodes(site, NodeInfo.Role.STORE);
     String afterKey = "";
     while (afterKey != null) {

@@ -139,8 +139,8 @@ public sealed interface ControlMessage {
   record SiteQuery(long nonce, Promotions promotions) implements SiteMessage {}
 
   /**
-   * Confirms that no promotion but {@code promotions}, and no epoch after {@code epoch}, had reached
-   * the sender before the query with {@code nonce}.
+   * Confirms that no promotion but {@code promotions}, and no epoch after {@code epoch}, had
+   * reached the sender before the query with {@code nonce}.
    */
   @Tag(41)
   record SiteReply(long nonce, Promotions promotions, long epoch) implements SiteMessage {}

@@ -19,8 +19,8 @@ import java.util.random.RandomGenerator;
  * from a shard of the other site that is not prepared proves that any later promotion must first
  * stop this process. A confirmed node of the same site passes that proof on.
  *
- * <p>An answer counts only once this node has the sender's epoch. A site that is restored from before
- * a cutover gets its first epoch from its own control nodes.
+ * <p>An answer counts only once this node has the sender's epoch. A site that is restored from
+ * before a cutover gets its first epoch from its own control nodes.
  */
 public final class PromotionWatch {
   private static final long NO_NONCE = 0;
@@ -37,8 +37,9 @@ public final class PromotionWatch {
   private Epoch announced = Epoch.INITIAL;
 
   /**
-   * The last epoch without a standby, or the last of those that a control leader has sent one by one
-   * since. A move that began by then has had this process as its witness, so it needs no answer.
+   * The last epoch without a standby, or the last of those that a control leader has sent one by
+   * one since. A move that began by then has had this process as its witness, so it needs no
+   * answer.
    */
   private long witnessedEpoch;
 

@@ -72,6 +72,7 @@ public record ShardContext(
 
   /** A restarted site's own disks do not prove that it is still the primary. */
   public boolean isConfirmed() {
-    return epochs.getAnnouncedEpoch().number() > 0 && epochs.isSiteConfirmedFor(state().getCommittedEpoch());
+    return epochs.getAnnouncedEpoch().number() > 0
+        && epochs.isSiteConfirmedFor(state().getCommittedEpoch());
   }
 }
