@@ -366,7 +366,7 @@ components:
         to: {$ref: "#/components/schemas/Phase", description: "advance, rollback"}
         force: {type: boolean, description: "advance, rollback, discard, disable_old_shape"}
         allow_saturated: {type: boolean, description: "advance, rollback"}
-        accept_loss: {type: boolean, description: advance}
+        accept_loss: {type: boolean, description: advance and detach}
         decide_at: {enum: [source, target], description: "advance, rollback"}
         abandon_move: {type: boolean, description: detach}
         table: {type: string, description: "discard, cleanup"}
