@@ -19,3 +19,6 @@ Four things needed more than a new column:
 
 **A wrong guess.** That comparison first failed in expand and after a rollback, which looked like objects that the upgrade had missed. The new database's own triggers differ there from regenerated ones: the first ones are generated before the stamp exists, and a rollback to baseline replaces only the counter.
 The test therefore reaches expand by a rollback.
+
+**On real processes.** The build of 0.4.0 ran a move of 60,000 rows, with four writers behind PgBouncer. It was upgraded once in each phase, in the middle of the copy, and with the old shape disabled. All eight moves finished with equal sites, no failed write, and every one of 66,430 acknowledged rows.
+The slowest write during an upgrade took 0.15 to 0.23 s, on a loaded machine. In another run the router of 0.4.0 was left running against the instructions. The cutover then went ahead without it, and its clients got errors.
