@@ -291,6 +291,40 @@ final class SitePromotionIT {
   }
 
   @Test
+  void exportPrintsEachValueExactly() {
+    shard.createTables(
+        MoveFixture.NOTES
+            + """
+            CREATE TYPE size AS (width int);
+            CREATE TABLE events (id int PRIMARY KEY, payload json, counts int[], ratio float8, "Size?" size, texts bool)
+            """);
+    move.prepareCutover();
+    move.endTerm();
+    openWithoutLeader(Site.B);
+    move.runSql(
+        Site.A,
+        "app",
+        """
+        INSERT INTO events VALUES (1, E'{"a":1,\\n"a":"\\\\u0000"}', '[0:1]={7,8}', '-0', '()', true), (2, 'null', NULL, NULL, NULL, NULL)
+        """);
+
+    List<String> lines = exportRows("events", false);
+
+    assertThat(lines).hasSize(2).noneMatch(line -> line.contains("\n"));
+    try (SqlSession admin = shard.connect(Site.A, "admin", "public")) {
+      assertThat(
+              admin.queryTexts(
+                  """
+                  SELECT ROW(parsed.*)::text FROM unnest(?::jsonb[]) AS line,
+                    jsonb_to_record(line -> 'row') AS parsed (id int, payload text, counts text, ratio text, "Size?" text, texts bool)
+                  """,
+                  lines))
+          .containsExactlyInAnyOrderElementsOf(
+              admin.queryTexts("SELECT events::text FROM public.events"));
+    }
+  }
+
+  @Test
   void healthCheckFencesTheLostSiteWhoseOwnRowsStayReadable() throws Exception {
     shard.createTables(MoveFixture.NOTES + "INSERT INTO notes VALUES (1, 'shared')");
     move.prepareCutover();

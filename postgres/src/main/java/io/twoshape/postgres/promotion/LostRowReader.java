@@ -71,7 +71,9 @@ public record LostRowReader(
       Survivor comparable =
           session.queryBoolean(HAS_RESTARTED) ? new Survivor("", survivor.tables()) : survivor;
       return tables.stream()
-          .mapToLong(table -> readTable(session, formatQuery(shard, table, comparable), onPage))
+          .mapToLong(
+              table ->
+                  readTable(session, table, formatQuery(session, shard, table, comparable), onPage))
           .sum();
     } catch (DatabaseException e) {
       throw new ClusterException(shard.locateMessage(lostSite, e.getMessage()), e);
@@ -101,18 +103,32 @@ public record LostRowReader(
         .orElseThrow(() -> new DatabaseException("the database has no schema twoshape"));
   }
 
-  private String formatQuery(Shard shard, String table, Survivor survivor) {
+  private String formatQuery(SqlSession session, Shard shard, String table, Survivor survivor) {
     // The age of a very old row can wrap around, which only adds that row.
     String filter =
         includesShared || survivor.oldestXid().isEmpty() || !survivor.tables().contains(table)
             ? "true"
             : "age(stored.xmin) BETWEEN 0 AND age(%s::xid8::xid)"
                 .formatted(Sql.quoteText(survivor.oldestXid()));
-    return "SELECT json_build_object('shard', %s, 'table', %s, 'row', to_jsonb(stored.*)) FROM ONLY %s AS stored WHERE %s"
-        .formatted(shard.index(), Sql.quoteText(table), table, filter);
+    return "SELECT json_build_object('shard', %s, 'table', %s, 'row', %s) FROM ONLY %s AS stored WHERE %s"
+        .formatted(
+            shard.index(),
+            Sql.quoteText(table),
+            RowJson.formatExpression(session, table, "stored"),
+            table,
+            filter);
   }
 
-  private static long readTable(SqlSession session, String query, Consumer<List<String>> onPage) {
+  private static long readTable(
+      SqlSession session, String table, String query, Consumer<List<String>> onPage) {
+    try {
+      return readPages(session, query, onPage);
+    } catch (DatabaseException e) {
+      throw new DatabaseException("table " + table + ": " + e.getMessage());
+    }
+  }
+
+  private static long readPages(SqlSession session, String query, Consumer<List<String>> onPage) {
     return session.callAndRollBack(
         () -> {
           // The reader of the output sets the pace.
