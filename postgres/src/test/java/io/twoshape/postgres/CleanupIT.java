@@ -155,6 +155,61 @@ final class CleanupIT extends ShapeFixture {
   }
 
   @Test
+  void nameIsNotReusedAtContractForATypeWithAnotherMeaning() {
+    shard.createTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, due timestamp, rank int, code varchar(9), price numeric(5, 2));
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep()
+        """);
+    String plan = HEADER + "  - change_type: {%s}\n  - replace_dependents: {triggers: [keep]}";
+    for (String change :
+        List.of(
+            "column: due, sql_type: timestamptz, time_zone: Asia/Tokyo",
+            "column: rank, sql_type: numeric")) {
+      assertThatThrownBy(() -> shard.inspectPlan(plan.formatted(change)))
+          .hasMessageContaining("give the new column another name");
+    }
+    for (String change :
+        List.of(
+            "column: rank, sql_type: int8",
+            "column: code, sql_type: text",
+            "column: price, sql_type: 'decimal(9,2)'")) {
+      assertThat(describePlanBlockers(plan.formatted(change))).isEmpty();
+    }
+  }
+
+  @Test
+  void oldInsertOfNullIsNotTakenForAnOmission() {
+    migrateTo(
+        Phase.CONTRACT,
+        """
+        CREATE TABLE t (id int PRIMARY KEY, discount int DEFAULT 10) PARTITION BY RANGE (id);
+        CREATE TABLE t_all PARTITION OF t DEFAULT
+        """,
+        HEADER
+            + "  - set_not_null: {column: discount, to: percent, null_value: 0}\n"
+            + TABLE_ACCESS);
+    newApp.execute(
+        "INSERT INTO t (id) VALUES (1), (2); INSERT INTO t_all (id, percent) VALUES (3, 7)");
+    assertRefused(oldApp, "INSERT INTO t (id, discount) VALUES (4, NULL)", CLOSED);
+    assertRefused(oldApp, "INSERT INTO t (id, discount) VALUES (4, DEFAULT), (5, NULL)", CLOSED);
+    assertThat(oldApp.queryTexts("SELECT discount FROM t ORDER BY id"))
+        .containsExactly("10", "10", "7");
+  }
+
+  @Test
+  void rowThatChangesItsPartitionKeepsANullInADroppedColumn() {
+    migrateTo(
+        Phase.CONTRACT,
+        PARTITIONED_TABLE
+            + "; ALTER TABLE t ALTER weight SET DEFAULT 2; UPDATE t SET weight = NULL",
+        HEADER + "  - drop_column: {column: weight}\n" + TABLE_ACCESS);
+    newApp.execute("UPDATE t SET id = 101; INSERT INTO t (id) VALUES (102)");
+    assertThat(oldApp.queryTexts("SELECT weight FROM t ORDER BY id")).containsExactly(null, "2");
+  }
+
+  @Test
   void narrowColumnHasEachValueThatFits() {
     migrateTo(
         Phase.CONTRACT,

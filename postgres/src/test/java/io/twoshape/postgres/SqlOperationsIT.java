@@ -204,10 +204,10 @@ final class SqlOperationsIT extends ShapeFixture {
             CREATE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep()
             """,
         formatPlan(
-            "change_type: {column: weight, sql_type: numeric}",
-            "replace_dependents: {triggers: [keep]}"));
-    newApp.execute("INSERT INTO t (id, weight) VALUES (2, 1.25); UPDATE t SET weight = 9");
-    assertThat(newApp.queryTexts("SELECT weight FROM t ORDER BY id")).containsExactly("5", "1.25");
+            "change_type: {column: weight, to: mass, sql_type: numeric}",
+            "replace_dependents: {triggers: [keep], sql: DROP TRIGGER keep ON t}"));
+    newApp.execute("INSERT INTO t (id, mass) VALUES (2, 1.25); UPDATE t SET mass = 9");
+    assertThat(newApp.queryTexts("SELECT mass FROM t ORDER BY id")).containsExactly("5", "1.25");
     assertThat(shard.verifyRows().mismatch()).isEmpty();
   }
 
@@ -525,24 +525,26 @@ final class SqlOperationsIT extends ShapeFixture {
             ; CREATE FUNCTION clamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.weight := least(NEW.weight, 9); RETURN NEW; END';
             CREATE TRIGGER clamp BEFORE INSERT OR UPDATE OF weight ON t FOR EACH ROW EXECUTE FUNCTION clamp();
             """;
+    String function =
+        "CREATE OR REPLACE FUNCTION clamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.mass := least(NEW.mass, 9); RETURN NEW; END'";
     String plan =
         formatPlan(
-            "change_type: {column: weight, sql_type: numeric}",
+            "change_type: {column: weight, to: mass, sql_type: numeric}",
             "set_not_null: {column: address}",
-            "add_constraint: {name: positive, definition: CHECK (weight > 0)}",
-            "replace_dependents: {triggers: [clamp]}");
+            "add_constraint: {name: positive, definition: CHECK (mass > 0)}",
+            "replace_dependents: {triggers: [clamp], sql: \"%s\"}".formatted(function));
     migrateTo(Phase.DUAL_SHAPE, tables, plan);
-    newApp.execute("INSERT INTO t (id, weight, address) VALUES (2, 2.5, '')");
-    newApp.execute("UPDATE t SET weight = 12.5 WHERE id = 1; UPDATE t SET id = id + 100");
+    newApp.execute("INSERT INTO t (id, mass, address) VALUES (2, 2.5, '')");
+    newApp.execute("UPDATE t SET mass = 12.5 WHERE id = 1; UPDATE t SET id = id + 100");
     assertThat(oldApp.queryTexts("SELECT weight FROM t ORDER BY id")).containsExactly("9", "3");
     shard.advanceTo(Phase.CONTRACT);
     shard.cleanUp();
-    assertThat(newApp.queryTexts("SELECT weight FROM t ORDER BY id")).containsExactly("9", "2.5");
+    assertThat(newApp.queryTexts("SELECT mass FROM t ORDER BY id")).containsExactly("9", "2.5");
     assertThat(SchemaDumps.dumpSchema(shard, Site.A))
         .containsExactlyElementsOf(
             SchemaDumps.dumpOfflineSchema(
-                tables.replace("bigint", "numeric")
-                    + "ALTER TABLE t ALTER address SET NOT NULL, ADD CONSTRAINT positive CHECK (weight > 0)"));
+                tables.replace("bigint", "numeric").replace("weight", "mass")
+                    + "ALTER TABLE t ALTER address SET NOT NULL, ADD CONSTRAINT positive CHECK (mass > 0)"));
   }
 
   @Test

@@ -67,7 +67,7 @@ record DependentReplacement(ShapeLayout layout, ReplaceDependents operation)
       }
     }
     if (operation.hasFunctionText()) {
-      requireSameMeanings();
+      requireSameMeanings(session);
     }
     new TriggerAdapter(layout, operation).validateTriggers(session);
   }
@@ -145,11 +145,11 @@ record DependentReplacement(ShapeLayout layout, ReplaceDependents operation)
   }
 
   /** A straggler can use a reused name from contract on, so it must mean what it did. */
-  private void requireSameMeanings() {
+  private void requireSameMeanings(SqlSession session) {
     for (String name : layout.listColumnNames(Direction.DOWN)) {
       if (layout.listColumnNames(Direction.UP).contains(name)
           && layout.listTranslations().stream()
-              .filter(translation -> translation.isOneToOne() && translation.keepsValues())
+              .filter(translation -> keepsMeaning(session, translation))
               .map(Translation::operation)
               .noneMatch(
                   each ->
@@ -158,10 +158,25 @@ record DependentReplacement(ShapeLayout layout, ReplaceDependents operation)
         throw operation
             .getPosition()
             .createError(
-                "column %s changes its values and keeps its name, so no trigger or function can be replaced; give the new column another name"
+                "column %s changes its values or their meaning and keeps its name, so no trigger or function can be replaced; give the new column another name"
                     .formatted(name));
       }
     }
+  }
+
+  /**
+   * A cast is not enough: the same literal or operator can mean something else for another type.
+   */
+  private static boolean keepsMeaning(SqlSession session, Translation translation) {
+    return translation.isOneToOne()
+        && translation.keepsValues()
+        && session.queryBoolean(
+            """
+            SELECT types[1] = types[2] OR types <@ '{int2, int4, int8}' OR types <@ '{text, varchar}'
+            FROM (SELECT ARRAY[?::regtype, ?::regtype]) AS pair (types)
+            """,
+            translation.sources().getFirst().type(),
+            translation.targets().getFirst().type());
   }
 
   /** Contract cannot be undone, so its SQL must have succeeded once on the contracted columns. */

@@ -97,15 +97,34 @@ record RetiredValues(SqlSession session, ShapeLayout layout, ContractedNames nam
                 .formatted(column.quoteName(), triggers.bindValue(functions, column, value)));
       }
     }
+    StringBuilder isNewShape =
+        new StringBuilder(
+            layout.usesView()
+                ? STAMP + " = " + RowStamp.VIEW_INSERT
+                : formatNullCondition(omitted, "NEW."));
+    StringBuilder flagResets = new StringBuilder();
+    for (CatalogColumn column : listFlaggedColumns(omitted)) {
+      String flag =
+          "'twoshape.omits_%s_%s'".formatted(layout.table().id(), omitted.indexOf(column));
+      functions.append(
+          "ALTER TABLE %s ALTER %s SET DEFAULT CASE WHEN set_config(%s, 'on', true) IS NULL THEN NULL::%s END;\n"
+              .formatted(layout.stored().quoteName(), column.quoteName(), flag, column.type()));
+      isNewShape.append(" AND current_setting(%s, true) = 'on'".formatted(flag));
+      flagResets.append("PERFORM set_config(%s, 'off', true);".formatted(flag));
+    }
     String statements =
-        "IF %s THEN %s ELSIF %s IS NOT TRUE THEN %s END IF;"
+        """
+        IF (CASE WHEN %s ^@ 'h' THEN %s END) IS NOT TRUE THEN
+          IF %s THEN %s ELSE %s END IF;
+        END IF;
+        %s"""
             .formatted(
-                layout.usesView()
-                    ? STAMP + " = " + RowStamp.VIEW_INSERT
-                    : formatNullCondition(omitted, "NEW."),
-                defaults,
+                STAMP,
                 new RowStamp(layout).formatOldColumnMatch("NEW"),
-                REFUSAL);
+                isNewShape,
+                defaults,
+                REFUSAL,
+                flagResets);
     return functions
         + triggers.formatSmallTrigger(
             TableTriggers.FIRST_PREFIX,
@@ -113,6 +132,18 @@ record RetiredValues(SqlSession session, ShapeLayout layout, ContractedNames nam
             "INSERT",
             List.of(),
             names.renameReferences(statements));
+  }
+
+  /**
+   * Without a view, an old insert of null into such a column would pass for a new one, and get the
+   * new column's default. So the column's own default sets a flag, which shows that it was omitted.
+   */
+  private List<CatalogColumn> listFlaggedColumns(List<CatalogColumn> omitted) {
+    return layout.listTwoWayTranslations().stream()
+        .flatMap(translation -> translation.sources().stream())
+        .filter(source -> !layout.usesView() && source.nullable() && source.hasDefault())
+        .filter(omitted::contains)
+        .toList();
   }
 
   /**
