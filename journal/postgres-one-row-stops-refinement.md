@@ -20,4 +20,5 @@
 
 **Still open:** Refinement names a row by its key, and a key without a UTF-8 form still fails that batch. That needs such a byte in the primary key of a table whose plan has a Java translator. It was read from the code, and not run.
 
-**Tests:** `RefinementRaceIT.rowThatClientsKeepLockedIsSplit`, whose client commits only once another session waits; `textThatIsTooLongStaysUnparsedWithoutBeingRead`; `DatabaseEncodingIT`.
+**Tests:** `RefinementRaceIT.rowThatClientsKeepLockedIsSplit`, whose client commits only once another session waits; `DatabaseEncodingIT`.
+`textThatIsTooLongStaysUnparsedWithoutBeingRead` checks only that long text is kept whole and verified. It also passes without the limit, because the address translator does not split such text.

@@ -17,7 +17,20 @@
 
 Both rules also hold for fields that a client wrote, because refinement stores a carried edit with the same negative origin.
 
-A trigger can learn only whether a statement assigns any column of a list, so each field has a trigger (`StampMarks`). These have a `WHEN` condition and the default mode. A conversion's batch then pays no call for them, and the standby skips them.
+A trigger can learn only whether a statement assigns any column of a list, so each field has a trigger (`StampMarks`). These have the default mode, so conversion and the standby skip them.
+
+Other unparsed text that the new shape writes is queued, and split like an old-shape write.
+
+**Wrong first choices:**
+
+- Such text at first stayed as written, for the sake of translation rule 1. An independent tester then let both Django versions edit addresses. Outdated saves put loaded text over a later address, and 51 of 1,085 rows ended unparsed.
+- The triggers of the fields at first had a `WHEN` condition, which PostgreSQL parses for each statement. See the table.
+
+| µs for an update of the new address, median of three, at a load of 60 to 97 | pgroll's design | `access: table` | `access: view` |
+| --- | --- | --- | --- |
+| Before the fix | 117 | 87 | 173 |
+| With `WHEN` | 117 | 200 | 263 |
+| With the test inside the function | 80 | 110 | 157 |
 
 Refinement also continues during `migrate pause`, which had kept every new address unsplit.
 
@@ -28,13 +41,12 @@ Refinement also continues during `migrate pause`, which had kept every new addre
 | Fail the partial save with `40001` | A handwritten statement would be retried forever |
 | Set the omitted fields to null | That is right for a client that loaded the text, and loses a unit for one that loaded the fields |
 | Fail the whole-row save | It is the default of Django and Hibernate, and most would fail |
-| Refine all unparsed text, whoever wrote it | It would also cover the first open case below. But no write of the unparsed column would read back as written |
 
-**Costs:** A handwritten update that sets some fields and clears the text now fails on a split row with other fields. To put a split row's own text back as unparsed takes two updates.
+**Costs:** A handwritten update that sets some fields and clears the text now fails on a split row with other fields. Until contract, no client can keep text unparsed that the translator can split.
 
 **Still open:**
 
-- Text that a client loads unparsed stays so if it is copied to another row, or saved over a later address or after contract. Nothing tells that from a deliberate write. Only a split inside the old version's write would end it. `RefinementRaceIT` has the copy as an expected failure.
+- Text that a client loads unparsed, and saves once contract has committed, stays so. That takes a forced contract, or a row that was loaded a quiet period earlier. `RefinementRaceIT` has it as an expected failure.
 - For `MERGE`, PostgreSQL reports the columns of all actions together, so one action can hide what another omits.
 
-**Test:** `RefinementRaceIT.saveGivesOneRowOrAnErrorInEveryOrder` runs 13 saves, and two more with `access: table`, before and after a split and a carried edit. `refinementContinuesDuringAPause` covers the pause.
+**Test:** `RefinementRaceIT.saveGivesOneRowOrAnErrorInEveryOrder` runs 13 saves, and two more with `access: table`, before and after a split and a carried edit. `loadedTextIsSplitInACopyAndOverALaterAddress` and `refinementContinuesDuringAPause` cover the rest.

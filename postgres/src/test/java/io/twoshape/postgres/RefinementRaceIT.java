@@ -120,17 +120,35 @@ final class RefinementRaceIT extends ShapeFixture {
     assertThat(shard.verifyRows().mismatch()).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure("the copy of a row that was loaded before its refinement")
-  void copyOfAnUnrefinedRowIsSplit() {
-    migrateTo(Phase.DUAL_SHAPE, TABLE, readAddressPlan());
-    newApp.execute(
-        "INSERT INTO public.t VALUES (1, ?); INSERT INTO t (id, %1$s) SELECT 2, %1$s FROM t"
-            .formatted(COLUMNS),
-        TEXT);
+  @ParameterizedTest
+  @ValueSource(strings = {"", TABLE_ACCESS})
+  void loadedTextIsSplitInACopyAndOverALaterAddress(String access) {
+    migrateTo(Phase.DUAL_SHAPE, TABLE, readAddressPlan() + access);
+    oldApp.execute("BEGIN; INSERT INTO t VALUES (1, ?)", TEXT);
+    oldApp.execute(
+        "SET LOCAL search_path = t_v2, public; CREATE TEMP TABLE loaded AS TABLE t; COMMIT");
+    oldApp.execute("UPDATE t SET address = '9 Oak Ave, Denver, CO 80202'");
     awaitRefinement();
-    assertThat(readRow(2))
-        .as("the copy of a row that was loaded before its refinement")
+    oldApp.execute(
+        """
+        SET search_path = t_v2, public; UPDATE t SET (%1$s) = (SELECT %1$s FROM loaded);
+        INSERT INTO t (id, %1$s) SELECT 2, %1$s FROM loaded
+        """
+            .formatted(COLUMNS));
+    awaitRefinement();
+    assertThat(List.of(readRow(1), readRow(2))).containsOnly(SPLIT);
+    assertThat(shard.verifyRows().mismatch()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the row that was loaded before its refinement, and saved after contract")
+  void loadedTextIsSplitAfterContract() {
+    migrateTo(Phase.SITE_CUTOVER, TABLE, readAddressPlan());
+    newApp.execute("INSERT INTO public.t VALUES (1, ?); CREATE TEMP TABLE loaded AS TABLE t", TEXT);
+    shard.advanceTo(Phase.CONTRACT);
+    newApp.execute(SAVES.getFirst().statement().formatted(1));
+    assertThat(readRow(1))
+        .as("the row that was loaded before its refinement, and saved after contract")
         .isEqualTo(SPLIT);
   }
 

@@ -20,7 +20,8 @@ record StampMarks(ShapeLayout layout) {
         .formatted(
             formatFunctionName(),
             Sql.quoteText(
-                "BEGIN %1$s := replace(%1$s, TG_ARGV[0], ''); RETURN NEW; END".formatted(STAMP)));
+                "BEGIN IF strpos(%1$s, TG_ARGV[0]) > 0 THEN %1$s := replace(%1$s, TG_ARGV[0], ''); END IF; RETURN NEW; END"
+                    .formatted(STAMP)));
   }
 
   /** Returns a statement that appends {@code marks}, if the removing triggers fire too. */
@@ -29,18 +30,13 @@ record StampMarks(ShapeLayout layout) {
         .formatted(STAMP, marks);
   }
 
-  /**
-   * {@code name} must extend that of the marking trigger, which then fires first. In a conversion's
-   * batch, a condition costs less than a call.
-   */
+  /** {@code name} must extend that of the marking trigger, which then fires first. */
   String formatRemovalTrigger(String name, List<CatalogColumn> assigned, String mark) {
-    return "CREATE OR REPLACE TRIGGER \"%s\" BEFORE %s ON %s FOR EACH ROW WHEN (strpos(%s, %s) > 0) EXECUTE FUNCTION %s(%s);\n"
+    return "CREATE OR REPLACE TRIGGER \"%s\" BEFORE %s ON %s FOR EACH ROW EXECUTE FUNCTION %s(%s);\n"
         .formatted(
             TableTriggers.FIRST_PREFIX + name + REMOVAL_SUFFIX,
             TableTriggers.formatUpdateEvent(assigned),
             layout.stored().quoteName(),
-            STAMP,
-            mark,
             formatFunctionName(),
             mark);
   }
