@@ -10,6 +10,8 @@ import java.util.Optional;
  * @param term orders the reports of successive leaders
  * @param epoch the number of the shard's committed epoch
  * @param position the shard's last commit
+ * @param sharedPosition below {@code position} if a restored primary has reported that it reuses
+ *     the later positions
  * @param endPositions the last commit before each of the shard's promotions
  * @param timelines the newest ones, oldest first
  * @param attemptId the last promotion that was prepared or cancelled, or 0
@@ -24,6 +26,7 @@ public record ShardCopy(
     long term,
     long epoch,
     long position,
+    long sharedPosition,
     List<Long> endPositions,
     List<Timeline> timelines,
     int attemptId,

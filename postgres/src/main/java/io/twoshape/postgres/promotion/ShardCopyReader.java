@@ -45,12 +45,14 @@ record ShardCopyReader(Shard shard, Site site, SqlSession session) {
     Epoch epoch = readEpoch();
     PromotionState promotion = control.promotion();
     boolean standby = epoch.primarySite() != site;
+    long position = readHeartbeat(epoch.primarySite()).writeMicros();
     ShardCopy copy =
         new ShardCopy(
             shard.index(),
             control.term(),
             epoch.number(),
-            readHeartbeat(epoch.primarySite()).writeMicros(),
+            position,
+            position,
             List.of(),
             List.of(),
             promotion.attemptId(),
@@ -113,6 +115,7 @@ record ShardCopyReader(Shard shard, Site site, SqlSession session) {
         shard.index(),
         0,
         Epoch.INITIAL.number(),
+        0,
         0,
         List.of(),
         List.of(),

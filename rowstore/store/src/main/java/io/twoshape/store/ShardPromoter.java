@@ -92,6 +92,7 @@ final class ShardPromoter {
         shard.group().getTerm(),
         state.getCommittedEpoch().number(),
         state.getPosition(),
+        state.getSharedPosition(),
         state.getPromotion().endPositions(),
         state.getTimelines().starts().stream()
             .map(start -> new ShardCopy.Timeline(start.position(), start.id()))
@@ -120,6 +121,8 @@ final class ShardPromoter {
             case NONE -> "resumes, because its promotion was cancelled";
           };
       case ShardCommand.RecordDetach _ -> "holds a copy that is no longer kept current";
+      case ShardCommand.RecordDivergence divergence ->
+          "differs from its restored primary after position " + divergence.sharedPosition();
       case ShardCommand.Promote promote ->
           "is promoted in epoch " + promote.install().delta().number();
       case ShardCommand.Fence _ -> "is fenced by a promotion; it keeps its rows, and serves none";

@@ -7,7 +7,6 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.SimDisk;
@@ -65,16 +64,18 @@ class RestoredPromotionScheduleTest {
   }
 
   @Test
-  @ExpectedFailure("the last commit that the preview names")
   void previewAnnouncesTheLossOfARestoredPrimarysWrite() {
     startMove();
+    long sharedVersion = writeStatus();
     long lostVersion = writeAfterRestore();
-    cluster.getNodes(Site.A).forEach(SimNode::losePower);
+    cluster.getNodes().forEach(SimNode::losePower);
     runSeconds(1);
+    cluster.getNodes(Site.B).forEach(cluster::restartNode);
+    runSeconds(10);
 
-    assertThat(promotion.previewPromotion().shards().getFirst().copy().position())
+    assertThat(promotion.previewPromotion().shards().getFirst().copy().sharedPosition())
         .as("the last commit that the preview names")
-        .isLessThan(lostVersion);
+        .isBetween(sharedVersion, lostVersion - 1);
   }
 
   @Test

@@ -58,7 +58,17 @@ public final class StorePromoter implements NodeSitePromoter {
 
   @Override
   public String describeLaterWrites(ShardCopy copy) {
-    return "writes with a version above " + copy.position();
+    return copy.sharedPosition() == copy.position()
+        ? "writes with a version above " + copy.position()
+        : "writes with a version above %d that followed the lost site's restore"
+            .formatted(copy.sharedPosition());
+  }
+
+  @Override
+  public List<String> listNotes(Site site) {
+    return List.of(
+        "If site %s was restored from a backup and has not reached site %s since, every write after that restore is lost too."
+            .formatted(site.getOther(), site));
   }
 
   @Override

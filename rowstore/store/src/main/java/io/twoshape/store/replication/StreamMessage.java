@@ -1,6 +1,7 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.core.codec.Tag;
+import io.twoshape.store.state.Timelines;
 import io.twoshape.store.storage.ChangeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -103,4 +104,12 @@ public sealed interface StreamMessage {
   /** Ends an upload before its order expires. */
   @Tag(11)
   record UploadCancellation(int shard, long offerId) implements StreamMessage {}
+
+  /**
+   * The answer to an {@link Ack} of {@code committedPosition} that the primary's {@code timelines}
+   * contradict. A promotion must name the positions that a restored primary has used again.
+   */
+  @Tag(12)
+  record Divergence(int shard, long committedPosition, Timelines timelines)
+      implements StreamMessage {}
 }

@@ -8,6 +8,7 @@ import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StatusReporter;
+import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.storage.ChangeId;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,8 @@ public final class StreamReceiver implements StreamEnd {
   public void onMessage(int senderId, StreamMessage message) {
     if (message instanceof StreamMessage.Probe probe) {
       onProbe(senderId, probe);
+    } else if (message instanceof StreamMessage.Divergence divergence) {
+      onDivergence(divergence);
     }
     // The writes inside a batch passed the epoch check on the primary, and are not checked again.
     if (!(message instanceof StreamMessage.Batch batch)
@@ -133,6 +136,18 @@ public final class StreamReceiver implements StreamEnd {
                         shard.state().getPosition()));
               }
             });
+  }
+
+  /** The primary repeats its report, so one that is outdated or not recorded can be dropped. */
+  private void onDivergence(StreamMessage.Divergence divergence) {
+    long position = divergence.committedPosition();
+    if (log.isPrimary() || copy.isProposed() || log.getPosition() != position) {
+      return;
+    }
+    long shared = log.getTimelines().findSharedPosition(divergence.timelines(), position);
+    if (shared != shard.state().getSharedPosition()) {
+      var _ = log.tryProposePromotionCommand(new ShardCommand.RecordDivergence(shared));
+    }
   }
 
   // A token is the time at which this leader sent an acknowledgement. One from another leader is

@@ -31,6 +31,9 @@ public final class StreamSender implements StreamEnd {
 
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofMillis(200);
 
+  /** A report has up to 16 KB. */
+  private static final Duration DIVERGENCE_REPORT_INTERVAL = Duration.ofMillis(500);
+
   /** A shorter lag, as after an election at either site, is sent at once. */
   private static final long PACED_LAG_MILLIS_MIN = 1000;
 
@@ -57,6 +60,7 @@ public final class StreamSender implements StreamEnd {
   private long lastAckNanos;
   private long nextHeartbeatNanos;
   private boolean diverged;
+  private long divergenceReportNanos;
 
   public StreamSender(
       ShardContext shard,
@@ -157,7 +161,7 @@ public final class StreamSender implements StreamEnd {
   }
 
   /** Sends no copy either: the standby may hold the only copy of acknowledged writes. */
-  private void stopDivergedStream() {
+  private void stopDivergedStream(int senderId, long committedPosition) {
     acknowledgedPosition = UNKNOWN;
     copy.cancel();
     // A deposed leader also sees an unknown timeline, which is its successor's.
@@ -165,19 +169,30 @@ public final class StreamSender implements StreamEnd {
         .group()
         .confirmRead(
             confirmed -> {
-              if (confirmed && !diverged && acknowledgedPosition == UNKNOWN) {
-                diverged = true;
-                LOG.error(
-                    "the standby of shard {} has changes that this site lacks; replication has stopped",
-                    shard.index());
+              if (confirmed && acknowledgedPosition == UNKNOWN) {
+                reportDivergence(senderId, committedPosition);
               }
             });
+  }
+
+  private void reportDivergence(int nodeId, long committedPosition) {
+    if (!diverged) {
+      diverged = true;
+      LOG.error(
+          "the standby of shard {} has changes that this site lacks; replication has stopped",
+          shard.index());
+    } else if (!loop.hasElapsed(DIVERGENCE_REPORT_INTERVAL, divergenceReportNanos)) {
+      return;
+    }
+    divergenceReportNanos = loop.nanoTime();
+    channel.send(
+        nodeId, new StreamMessage.Divergence(shard.index(), committedPosition, log.getTimelines()));
   }
 
   private void onAck(int senderId, StreamMessage.Ack ack) {
     if (log.getTimelines().contradicts(ack.committedPosition(), ack.timelineId())
         || log.getTimelines().contradicts(ack.copiedChange())) {
-      stopDivergedStream();
+      stopDivergedStream(senderId, ack.committedPosition());
       return;
     }
     if (ack.term() < peerTerm || ack.committedPosition() < acknowledgedPosition) {

@@ -21,9 +21,16 @@ public record PromotionState(
     Promotions heard,
     long detachEpoch,
     List<Long> endPositions,
-    long closedThroughMillis) {
+    long closedThroughMillis,
+    Fork fork) {
   static final PromotionState NONE =
-      new PromotionState(Promotions.NO_ID, Preparation.NONE, Promotions.NONE, 0, List.of(), 0);
+      new PromotionState(Promotions.NO_ID, Preparation.NONE, Promotions.NONE, 0, List.of(), 0, new Fork(0, 0));
+
+  /**
+   * The primary's last report of a divergence. It holds while the shard stays at {@code position},
+   * because a later change shows that the stream has resumed.
+   */
+  public record Fork(long position, long sharedPosition) {}
 
   public boolean isPrepared() {
     return preparation != Preparation.NONE;
@@ -31,7 +38,7 @@ public record PromotionState(
 
   PromotionState withAttempt(int id, Preparation newPreparation) {
     return new PromotionState(
-        id, newPreparation, heard, detachEpoch, endPositions, closedThroughMillis);
+        id, newPreparation, heard, detachEpoch, endPositions, closedThroughMillis, fork);
   }
 
   PromotionState addHeard(Promotions promotions) {
@@ -41,12 +48,18 @@ public record PromotionState(
         heard.addAll(promotions),
         detachEpoch,
         endPositions,
-        closedThroughMillis);
+        closedThroughMillis,
+        fork);
   }
 
   PromotionState withDetachEpoch(long number) {
     return new PromotionState(
-        attemptId, preparation, heard, number, endPositions, closedThroughMillis);
+        attemptId, preparation, heard, number, endPositions, closedThroughMillis, fork);
+  }
+
+  PromotionState withFork(Fork newFork) {
+    return new PromotionState(
+        attemptId, preparation, heard, detachEpoch, endPositions, closedThroughMillis, newFork);
   }
 
   PromotionState finishPromotion(long position, long timeMillis) {
@@ -56,6 +69,7 @@ public record PromotionState(
         heard,
         detachEpoch,
         Stream.concat(endPositions.stream(), Stream.of(position)).toList(),
-        Math.max(closedThroughMillis, timeMillis));
+        Math.max(closedThroughMillis, timeMillis),
+        fork);
   }
 }

@@ -59,4 +59,8 @@ public sealed interface ShardCommand {
   /** Records promotions that the shard's epoch lacks, so that a restart does not forget them. */
   @Tag(23)
   record Fence(Promotions promotions) implements PromotionCommand {}
+
+  /** Records at a standby that a restored primary has other changes after {@code sharedPosition}. */
+  @Tag(24)
+  record RecordDivergence(long sharedPosition) implements PromotionCommand {}
 }

@@ -123,6 +123,9 @@ public final class ShardState {
           promotion = promotion.withAttempt(step.id(), step.preparation());
       case ShardCommand.RecordDetach detach ->
           promotion = promotion.withDetachEpoch(detach.epochNumber());
+      case ShardCommand.RecordDivergence divergence ->
+          promotion =
+              promotion.withFork(new PromotionState.Fork(position, divergence.sharedPosition()));
       case ShardCommand.Fence fence -> promotion = promotion.addHeard(fence.promotions());
       case ShardCommand.Promote promote -> {
         promotion = promotion.finishPromotion(position, promote.timeMillis());
@@ -138,6 +141,12 @@ public final class ShardState {
 
   public long getPosition() {
     return position;
+  }
+
+  /** Returns {@link #getPosition}, or less if the primary has reported other changes up to it. */
+  public long getSharedPosition() {
+    PromotionState.Fork fork = promotion.fork();
+    return fork.position() == position ? fork.sharedPosition() : position;
   }
 
   /** Returns the number of rows in all tables. */

@@ -39,6 +39,23 @@ public record Timelines(List<Start> starts) {
     return 0;
   }
 
+  /**
+   * Returns the last position through which both histories are known to be equal, or {@code
+   * positionMax} if that is lower.
+   */
+  public long findSharedPosition(Timelines other, long positionMax) {
+    long positionMin = Math.max(getPositionMin(), other.getPositionMin());
+    // Histories that agree at one position also agree at all earlier ones.
+    if (findId(positionMin) != other.findId(positionMin)) {
+      return 0;
+    }
+    return Stream.concat(starts.stream(), other.starts.stream())
+        .mapToLong(Start::position)
+        .filter(position -> position > positionMin && findId(position) != other.findId(position))
+        .map(position -> position - 1)
+        .reduce(positionMax, Math::min);
+  }
+
   /** Returns whether the change at {@code position} is known not to be of timeline {@code id}. */
   public boolean contradicts(long position, long id) {
     return position >= getPositionMin() && findId(position) != id;

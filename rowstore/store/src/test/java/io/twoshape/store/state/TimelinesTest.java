@@ -25,4 +25,32 @@ final class TimelinesTest {
           .isEqualTo(position >= positionMin);
     }
   }
+
+  /** The primary is restored to {@code backupPosition}, and then has {@code laterCount} leaders. */
+  @Property(tries = 200, seed = "1")
+  void sharedPositionIsThatOfTheBackupUnlessItsTimelineIsForgotten(
+      @ForAll @IntRange(max = 40) int backupPosition,
+      @ForAll @IntRange(max = 40) int standbyPosition,
+      @ForAll @IntRange(min = 1, max = 2 * Timelines.COUNT_MAX) int laterCount) {
+    Timelines standby = createTimelines(standbyPosition);
+    Timelines primary = createTimelines(backupPosition);
+    for (int index = 1; index <= laterCount; index++) {
+      primary = primary.addStart(backupPosition + index, -index);
+    }
+
+    long sharedPosition = standby.findSharedPosition(primary, standbyPosition);
+
+    assertThat(sharedPosition).isLessThanOrEqualTo(Math.min(backupPosition, standbyPosition));
+    if (primary.getPositionMin() == 0) {
+      assertThat(sharedPosition).isEqualTo(Math.min(backupPosition, standbyPosition));
+    }
+  }
+
+  private static Timelines createTimelines(int lastPosition) {
+    Timelines timelines = Timelines.NONE;
+    for (long id = 1; 3 * id <= lastPosition; id++) {
+      timelines = timelines.addStart(3 * id, id);
+    }
+    return timelines;
+  }
 }
