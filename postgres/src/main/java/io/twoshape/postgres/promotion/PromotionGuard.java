@@ -6,6 +6,7 @@ import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.catalog.DriverSchema.ControlRow;
 import io.twoshape.postgres.catalog.EpochRecord;
 import io.twoshape.postgres.catalog.PromotionState;
+import io.twoshape.postgres.replication.MoveChecks;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.ShardTerm;
@@ -16,16 +17,18 @@ import java.util.Optional;
  * and keeps a leader of the lost site from opening the former primary. It is thread-safe.
  */
 public final class PromotionGuard {
-  /**
-   * Even an unfinished copy may be that of a backup, whose standby has become the primary since.
-   */
+  /** Even a server without a copy may be a backup, whose standby has become the primary since. */
   private static final String NEEDS_STANDBY_ANSWER =
-      """
-      SELECT EXISTS (SELECT FROM twoshape.timeline WHERE table_id = tableoid AND id <> twoshape.get_timeline())
-        AND EXISTS (SELECT FROM twoshape.control WHERE copy_id IS NOT NULL)
-      """;
+      "SELECT EXISTS (SELECT FROM twoshape.timeline WHERE table_id = tableoid AND id <> twoshape.get_timeline())";
 
-  private static final String HAS_LATER_HANDOVER = "SELECT primary_since > ? FROM twoshape.control";
+  /** A leader of that site opens its database after a seal, without asking this site. */
+  private static final String HAS_LATER_HANDOVER_OR_SEAL =
+      """
+      SELECT primary_since > ? OR EXISTS (
+        SELECT FROM twoshape.epochs
+        WHERE sequences IS NOT NULL AND number > ? AND number = (SELECT max(number) FROM twoshape.epochs))
+      FROM twoshape.control
+      """;
 
   private final ShardTerm term;
   private final SiteFence fence;
@@ -54,10 +57,7 @@ public final class PromotionGuard {
     control.ifPresent(row -> requireUnaffected(site, row.promotion(), epoch));
 
     if (site != epoch.primarySite()) {
-      // A control log that was restored with its site can lack a cutover.
-      if (!isPromotionExcluded
-          && (control.isEmpty()
-              || !session.queryBoolean(HAS_LATER_HANDOVER, epoch.primarySince()))) {
+      if (!isPromotionExcluded && isStandby(session, control, epoch)) {
         isPromotionExcluded = true;
       }
     } else if (!isPromotionExcluded && epoch.replicating() && control.isPresent()) {
@@ -78,6 +78,16 @@ public final class PromotionGuard {
   /** Returns whether the detached database at {@code site} has been fenced, now or earlier. */
   public boolean fenceIfReplaced(Site site, SqlSession session, ControlRow control) {
     return fence.exchangePromotions(site, session, control).promotion().fenced();
+  }
+
+  /**
+   * A control log that was restored with its site can lack a cutover. The other site may even have
+   * dropped schema twoshape since.
+   */
+  private static boolean isStandby(SqlSession session, Optional<ControlRow> control, Epoch epoch) {
+    return control.isEmpty()
+        ? MoveChecks.isEmpty(session)
+        : !session.queryBoolean(HAS_LATER_HANDOVER_OR_SEAL, epoch.primarySince(), epoch.number());
   }
 
   private ControlRow applyPromotion(Site site, SqlSession session, ControlRow row, Epoch epoch) {

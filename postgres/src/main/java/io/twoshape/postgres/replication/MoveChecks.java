@@ -201,7 +201,7 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
   }
 
   /** A standby has the driver's schema before its copy, but none of the replicated rows. */
-  static boolean isEmpty(SqlSession session) {
+  public static boolean isEmpty(SqlSession session) {
     // An extension's indexes and composite types are not its members.
     String query = "SELECT count(*) FROM user_relations WHERE relkind NOT IN ('i', 'I', 'c')";
     return session.queryLong(Sql.withUserRelations(query)) == 0
