@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The databases' part in a promotion. A site counts as lost once its control leader has stopped.
@@ -40,6 +41,7 @@ final class SitePromotionIT {
   @AutoClose private final MoveFixture move = new MoveFixture(new DrivenShard());
   private final DrivenShard shard = move.shard();
   private final PostgresPromoter promoter = new PostgresPromoter(List.of(shard.shard));
+  private final List<String> exportWarnings = new ArrayList<>();
 
   SitePromotionIT() throws Exception {}
 
@@ -439,6 +441,26 @@ final class SitePromotionIT {
     move.runSql(Site.A, "admin", "UPDATE twoshape.timeline SET id = 'later'");
 
     assertThat(exportRows(null, false)).singleElement().asString().contains("seems shared");
+    assertThat(exportWarnings).singleElement().asString().contains("every row is exported");
+
+    // A detach does this.
+    move.runSql(Site.A, "admin", "DELETE FROM twoshape.timeline");
+    assertThat(exportRows(null, false)).hasSize(1);
+  }
+
+  @Test
+  void restartThatAHeartbeatHasFollowedAddsNoRowToTheExport() {
+    shard.createTables(MoveFixture.NOTES + "INSERT INTO notes VALUES (1, 'shared')");
+    move.prepareCutover();
+    move.endTerm();
+    move.runSql(Site.A, "admin", "UPDATE twoshape.timeline SET id = 'later'");
+    move.runSql(Site.A, "twoshape", "SELECT twoshape.write_heartbeat()");
+    awaitRows(Site.B, "SELECT FROM twoshape.heartbeats WHERE confirmed_timeline ^@ 'later'");
+
+    openWithoutLeader(Site.B);
+
+    assertThat(exportRows(null, false)).isEmpty();
+    assertThat(exportWarnings).isEmpty();
   }
 
   @Test
@@ -551,6 +573,30 @@ final class SitePromotionIT {
         .containsExactly("6");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorTranslatesAWriteThatPassedNoTrigger(boolean rollsBack) {
+    shard.createTables(ShapeFixture.WEIGHT_TABLE);
+    shard.startMigration(ShapeFixture.GRAMS_PLAN + "target_site: b\n");
+    shard.advanceTo(Phase.READ_FLIP);
+    shard.awaitGates(MoveFixture.CUTOVER);
+    shard.setPaused(rollsBack);
+    move.endTerm();
+    move.runSql(
+        Site.A,
+        "owner",
+        "ALTER TABLE t DISABLE TRIGGER USER; UPDATE t_v2.t SET grams = 9000; ALTER TABLE t ENABLE TRIGGER USER");
+    awaitRows(Site.B, "SELECT FROM t_v2.t WHERE grams = 9000");
+
+    var _ = promoteSite(Site.B);
+    if (rollsBack) {
+      shard.rollBackTo(Phase.BASELINE);
+      shard.setPaused(false);
+    }
+
+    awaitRows(Site.B, "SELECT FROM t WHERE weight = 9");
+  }
+
   private PromotionPlanner createPlanner(Site survivor) {
     var log =
         new ControlCopy(new LogPosition(1, 1), false, 1, shard.getEpoch(), shard.getEpoch(), "");
@@ -620,7 +666,7 @@ final class SitePromotionIT {
     List<String> lines = new ArrayList<>();
     var _ =
         new LostRowReader(List.of(shard.shard), Site.A, tableName, includesShared)
-            .readRows(lines::addAll);
+            .readRows(lines::addAll, exportWarnings::add);
     return lines;
   }
 }

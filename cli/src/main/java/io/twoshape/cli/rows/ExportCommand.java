@@ -20,6 +20,7 @@ import io.twoshape.server.driver.RowSource;
 import io.twoshape.server.driver.RowTransfer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -135,12 +136,15 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     LostRowReader reader = new LostRowReader(shards, site, tableOption.name, includesShared);
+    PrintWriter errors = command.commandLine().getErr();
     long rowCount =
-        ExportFile.writeContent(file, output -> reader.readRows(page -> writeLines(output, page)));
-    command
-        .commandLine()
-        .getErr()
-        .printf("Exported %s of site %s.%n", RowCounts.formatRowCount(rowCount), site);
+        ExportFile.writeContent(
+            file,
+            output ->
+                reader.readRows(
+                    page -> writeLines(output, page),
+                    warning -> errors.println("Warning: " + warning)));
+    errors.printf("Exported %s of site %s.%n", RowCounts.formatRowCount(rowCount), site);
   }
 
   private static void writeLines(OutputStream output, List<String> lines) {

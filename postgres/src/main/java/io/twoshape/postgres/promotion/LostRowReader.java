@@ -36,26 +36,24 @@ public record LostRowReader(
       ORDER BY name
       """;
 
-  /** A server that has been restored or has failed over uses transaction ids a second time. */
-  private static final String HAS_RESTARTED =
-      """
-      SELECT EXISTS (SELECT FROM twoshape.timeline, twoshape.control WHERE compared_timeline IS DISTINCT FROM twoshape.identify_database(id))
-      """;
+  private static final String TIMELINE_WARNING =
+      "the server was restarted, restored or replaced after the last heartbeat that the other site has, and may have reused transaction ids; so every row is exported, also those that the other site has";
 
   /**
    * What the promoted site has received.
    *
    * @param oldestXid the lost site's oldest running transaction at its last heartbeat; empty if
    *     unknown
+   * @param timeline the lost site's confirmed timeline at that heartbeat
    */
-  private record Survivor(String oldestXid, Set<String> tables) {}
+  private record Survivor(String oldestXid, String timeline, Set<String> tables) {}
 
   /** Calls {@code onPage} with the lines, and returns their number. */
-  public long readRows(Consumer<List<String>> onPage) {
-    return shards.stream().mapToLong(shard -> readShard(shard, onPage)).sum();
+  public long readRows(Consumer<List<String>> onPage, Consumer<String> onWarning) {
+    return shards.stream().mapToLong(shard -> readShard(shard, onPage, onWarning)).sum();
   }
 
-  private long readShard(Shard shard, Consumer<List<String>> onPage) {
+  private long readShard(Shard shard, Consumer<List<String>> onPage, Consumer<String> onWarning) {
     SiteFence fence = new SiteFence(shard);
     Survivor survivor = readSurvivor(shard, fence);
     try (SqlSession session = connect(shard, lostSite)) {
@@ -68,8 +66,13 @@ public record LostRowReader(
         throw new DatabaseException("--table " + tableName + " names no table");
       }
 
-      Survivor comparable =
-          session.queryBoolean(HAS_RESTARTED) ? new Survivor("", survivor.tables()) : survivor;
+      boolean hasSameTimeline =
+          session.queryBoolean(
+              "SELECT twoshape.read_confirmed_timeline() = ?", survivor.timeline());
+      if (!hasSameTimeline && !includesShared) {
+        onWarning.accept(shard.locateMessage(lostSite, TIMELINE_WARNING));
+      }
+      Survivor comparable = hasSameTimeline ? survivor : new Survivor("", "", Set.of());
       return tables.stream()
           .mapToLong(
               table ->
@@ -85,15 +88,21 @@ public record LostRowReader(
     try (SqlSession session = connect(shard, site)) {
       var _ = readControlRow(shard, site, session, fence);
       return new Survivor(
-          session
-              .queryTexts(
-                  "SELECT coalesce(max(oldest_xid::text), '') FROM twoshape.heartbeats WHERE site = ?",
-                  lostSite.toString())
-              .getFirst(),
+          readHeartbeatValue(session, "oldest_xid"),
+          readHeartbeatValue(session, "confirmed_timeline"),
           Set.copyOf(session.queryTexts("SELECT name FROM twoshape.surviving_tables")));
     } catch (DatabaseException e) {
       throw new ClusterException(shard.locateMessage(site, e.getMessage()), e);
     }
+  }
+
+  private String readHeartbeatValue(SqlSession session, String columnName) {
+    return session
+        .queryTexts(
+            "SELECT coalesce(max(%s::text), '') FROM twoshape.heartbeats WHERE site = ?"
+                .formatted(columnName),
+            lostSite.toString())
+        .getFirst();
   }
 
   private static ControlRow readControlRow(

@@ -22,6 +22,7 @@ ALTER TABLE twoshape.heartbeats
   ADD write_time timestamptz,        -- by the sender's clock
   ADD store_time timestamptz,        -- by the clock of the site that stores this row
   ADD oldest_xid xid8,               -- each earlier transaction of the sender had ended
+  ADD confirmed_timeline text,       -- see read_confirmed_timeline()
   ADD carried_epoch bigint,          -- this and the following are from the sender's last heartbeat as the primary
   ADD carried_grants text[],
   ADD carried_sequences jsonb,

@@ -1,5 +1,10 @@
 -- The steps of `twoshape cluster promote`. See journal/postgres-promotion.md.
 
+-- Changes before a restarted, restored or replaced server accepts a write. Such a server can reuse transaction ids.
+CREATE OR REPLACE FUNCTION twoshape.read_confirmed_timeline() RETURNS text LANGUAGE sql AS $$
+  SELECT coalesce((SELECT id || ' ' || tableoid FROM twoshape.timeline), '')
+$$;
+
 -- The stream carries neither sequences nor CONNECT grants, and a lost primary sends no seal with them.
 CREATE OR REPLACE FUNCTION twoshape.carry_primary_state() RETURNS trigger
 LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
@@ -16,6 +21,7 @@ BEGIN
   END IF;
   NEW.write_time := NEW.store_time;
   NEW.oldest_xid := pg_snapshot_xmin(pg_current_snapshot());
+  NEW.confirmed_timeline := twoshape.read_confirmed_timeline();
   SELECT epoch INTO serving_epoch FROM twoshape.control WHERE is_serving;
   IF NOT FOUND THEN
     RETURN NEW;
@@ -200,6 +206,18 @@ CREATE OR REPLACE FUNCTION twoshape.list_lost_tables() RETURNS SETOF text LANGUA
   WHERE copy_id IS NOT NULL AND NOT is_serving AND identity NOT LIKE '% at site ' || site || ' of %'
 $$;
 
+-- Only the lost primary's catalog showed whether a write passed no trigger, so each table counts as bypassed.
+CREATE OR REPLACE FUNCTION twoshape.assume_bypass() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO twoshape.bypassed_tables AS bypassed
+  SELECT DISTINCT table_number::int FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid,
+    substring(pronamespace::regnamespace::text FROM '^twoshape_table_([0-9]+)$') AS table_number
+  WHERE proname = 'translate_row' AND table_number IS NOT NULL
+  ON CONFLICT (table_number) DO UPDATE SET bypass_count = bypassed.bypass_count + 1;
+  -- See ShapeRepairs.RESTART_SCAN.
+  UPDATE twoshape.progress SET attempt = 0 WHERE FOUND;
+END $$;
+
 -- Opens a database that is prepared for one of promotion_ids. The promotion's own epoch is installed afterwards,
 -- like any other, because its script can have to wait for work that needs an open database.
 CREATE OR REPLACE FUNCTION twoshape.promote_database(
@@ -231,6 +249,7 @@ BEGIN
   DELETE FROM twoshape.timeline;
   PERFORM twoshape.install_epoch(command_term, promoted_epoch - 1, promoted_epoch, '', '');
   UPDATE twoshape.epochs SET record = encoded_epoch WHERE number = promoted_epoch - 1;
+  PERFORM twoshape.assume_bypass() WHERE NOT stored.is_serving;
 END $$;
 
 -- Closes this database for good if its history lacks the other site's promotion. It keeps every row.
