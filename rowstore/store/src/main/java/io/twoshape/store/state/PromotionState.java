@@ -24,7 +24,8 @@ public record PromotionState(
     long closedThroughMillis,
     Fork fork) {
   static final PromotionState NONE =
-      new PromotionState(Promotions.NO_ID, Preparation.NONE, Promotions.NONE, 0, List.of(), 0, new Fork(0, 0));
+      new PromotionState(
+          Promotions.NO_ID, Preparation.NONE, Promotions.NONE, 0, List.of(), 0, new Fork(0, 0));
 
   /**
    * The primary's last report of a divergence. It holds while the shard stays at {@code position},

@@ -60,7 +60,9 @@ public sealed interface ShardCommand {
   @Tag(23)
   record Fence(Promotions promotions) implements PromotionCommand {}
 
-  /** Records at a standby that a restored primary has other changes after {@code sharedPosition}. */
+  /**
+   * Records at a standby that a restored primary has other changes after {@code sharedPosition}.
+   */
   @Tag(24)
   record RecordDivergence(long sharedPosition) implements PromotionCommand {}
 }
