@@ -72,6 +72,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [The default lock timeout follows the holders' age](postgres-lock-timeout-default.md)
 - [Where a PostgreSQL migration's time goes](postgres-migration-time.md)
 - [Indexes and constraints of new columns](postgres-new-objects.md)
+- [Old columns keep their names until cleanup](postgres-old-names-until-cleanup.md)
 - [Types, required columns, keys and table names](postgres-operations.md)
 - [Old snapshots on a replica without feedback](postgres-replica-snapshot-barrier.md)
 - [A row stamp decides which shape a statement wrote](postgres-row-stamp.md)
@@ -91,6 +92,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Findings of the fault tests on real processes](fault-test-findings.md)
 - [How the checker decides, and what it cannot see](history-checker.md)
 - [Independent audit](independent-audit.md)
+- [Why the full test run failed now and then](intermittent-test-failures.md)
 - [Preparing the third run on 1,000 machines](large-cluster.md)
 - [The load generator, and how pause and migration time are measured](load-generator.md)
 - [Review of the tests that were loosened before 0.2.0](loosened-tests.md)
@@ -162,6 +164,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Own Raft or a library](own-raft.md)
 - [Recovery from a partition](partition-recovery.md)
 - [Restart recovery](restart-recovery.md)
+- [A restored site was confirmed as the primary](restored-site-confirmation.md)
 - [Recreating a standby](standby-recreation.md)
 - [A restarted node warms up before it leads](warm-up-before-leadership.md)
 
@@ -240,11 +243,13 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A promoted replica that had missed the seal accepted writes](postgres-promoted-replica-accepts-writes.md)
 - [Refinement undid a write that cleared a field](postgres-refinement-restores-cleared-field.md)
 - [pg_restore duplicated the control row](postgres-restore-duplicates-state.md)
+- [A restored control node of a PostgreSQL cluster had no way forward](postgres-restored-control-node.md)
 - [A cutover opened a standby that had been restored from a snapshot](postgres-restored-standby.md)
 - [A failover to the target's synchronous replica lost commits](postgres-target-failover-loses-commits.md)
 
 ### PostgreSQL: background work and measurements
 
+- [A generated key lost every entry of the queue](postgres-generated-key-loses-queue-entries.md)
 - [PgbenchIT failed beside other tests](postgres-pgbench-fails-under-load.md)
 - [With timestamptz in the key, refinement undid a cleared field](postgres-queue-key-settings.md)
 - [The database's settings broke the subscription's workers](postgres-worker-settings.md)
@@ -253,13 +258,20 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 - [A PostgreSQL move could not be amended after a detach](postgres-amendment-after-detach.md)
 - [A busy table kept the copy from starting, and a rollback from finishing](postgres-busy-table-blocks-move.md)
+- [The view ignored DDL after contract](postgres-contracted-view-ignored-ddl.md)
 - [Converting a partitioned table under writes crashed PostgreSQL 18](postgres-conversion-crashes-server.md)
+- [Conversion let a write skew commit under `SERIALIZABLE`](postgres-conversion-hides-write-skew.md)
+- [Conversion changed generated columns and index entries](postgres-conversion-rewrites-other-columns.md)
 - [migrate throttle did not slow the copy](postgres-copy-ignores-throttle.md)
+- [A new copy kept the loss fence of a cancelled contract](postgres-copy-inherits-loss-fence.md)
 - [A copy kept failing on a `NOT VALID` constraint that the standby already had](postgres-copy-meets-unvalidated-constraint.md)
 - [The copy stayed at 99%, and status named no problem](postgres-copy-stops-silently.md)
 - [A move lost the settings of a role with CREATEROLE](postgres-createrole-settings.md)
 - [A database's timeouts made the copy repeat without end](postgres-database-timeouts-stop-copy.md)
 - [Routine DDL kept an epoch pending](postgres-ddl-blocks-commands.md)
+- [`twoshape ddl` broke a published table](postgres-ddl-breaks-published-table.md)
+- [A concurrent drop of an index failed its table's updates](postgres-ddl-identity-drop.md)
+- [A write that spanned a rename changed its meaning at the standby](postgres-ddl-spanning-writer.md)
 - [A cutover lost the values that DDL had written](postgres-ddl-values-lost.md)
 - [DDL during a copy stopped the move of a table with a NOT VALID constraint](postgres-deferred-constraint-stops-copy.md)
 - [A table that was dropped before its copy stopped the move](postgres-drop-during-copy.md)
@@ -279,19 +291,23 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [An index made the standby skip plain updates and deletes](postgres-index-hides-rows-from-stream.md)
 - [The standby deleted another row than the client had](postgres-keyless-delete-hits-other-row.md)
 - [Commit markers accumulated although a control leader ran](postgres-markers-accumulate.md)
+- [A slot's mirror had other changes than the slot](postgres-mirror-differs-from-slot.md)
 - [move_table_back hid a table that 0.2.0 had once contracted](postgres-move-back-after-upgrade.md)
 - [Moving a partitioned table back deadlocked with clients](postgres-move-back-deadlock.md)
 - [Moving a table back before a detach stopped the stream](postgres-move-back-stops-stream.md)
 - [Moving a contracted table back took more than SET SCHEMA](postgres-move-back.md)
 - [No move worked on PostgreSQL 17](postgres-move-on-version-17.md)
 - [A check that read the clock through two functions stopped the copy](postgres-nested-clock-check-stops-copy.md)
+- [A new standby database admitted its owner](postgres-new-standby-admits-owner.md)
 - [A table created at both sites blocked the purge and the rollback](postgres-new-table-blocks-detach.md)
 - [The driver's own constraint blocked a move back](postgres-own-constraint-blocks-move-back.md)
 - [A row that changed partitions lost its new-shape values](postgres-partition-move.md)
+- [The subscription's password reached logs and statistics](postgres-password-in-logs.md)
 - [A new password stopped the stream](postgres-password-rotation.md)
 - [The remedy for a differing table did not work for the plan's own](postgres-recopy-of-plan-table.md)
 - [A slot that was dropped and created again hid a lost commit](postgres-recreated-slot.md)
 - [A gate's remedy opened a copy that had already diverged](postgres-remedy-keeps-diverged-copy.md)
+- [Conversion skipped deferrable constraints and references to the table](postgres-replica-role-skips-constraints.md)
 - [Writes under a replication origin never reached the target](postgres-replication-origin-writes.md)
 - [A database with over 50 relations could not move back after contract](postgres-reserved-names-block-move-back.md)
 - [Roles and settings differed after a cutover](postgres-roles-differ.md)
@@ -302,18 +318,25 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A write at the standby reached the primary just after an upgrade](postgres-standby-write-after-upgrade.md)
 - [A write at the standby overwrote rows of the primary](postgres-standby-write-reaches-primary.md)
 - [A subscription stores the other site's password (open)](postgres-stored-password.md)
+- [A straggler's edited copy of a row lost its edit](postgres-straggler-copy-without-triggers.md)
 - [One statement stopped the stream, and status named no problem](postgres-stream-stops-silently.md)
 - [A test's outdated replica sometimes took the standby's slot](postgres-test-replica-takes-slot.md)
 - [A time-dependent check stopped the copy](postgres-time-dependent-check-stops-copy.md)
 - [A TRUNCATE during the copy stopped the move for good](postgres-truncate-during-copy.md)
+- [A standby that missed the upgrade stopped its stream](postgres-upgrade-without-standby.md)
 
 ### PostgreSQL: table changes and the driver
 
+- [A message advised a statement that reopened the old shape](postgres-advice-reopened-old-shape.md)
+- [A corrected `down` lost the client's value](postgres-amendment-reaches-old-shape-late.md)
 - [An archive function stored another column's value](postgres-archive-function-matches-by-position.md)
+- [An assignment of DEFAULT stored null](postgres-assignment-of-default.md)
 - [An audit trigger failed every insert from expand on](postgres-audit-trigger.md)
 - [An edit at baseline discarded the fields that a client had written](postgres-baseline-edit-loses-fields.md)
 - [A BEFORE trigger recorded the previous address](postgres-before-trigger-outdated-row.md)
 - [A bypass of the trigger before its version was recorded](postgres-bypass-before-first-record.md)
+- [A self-referencing cascade failed an update of the view](postgres-cascade-sets-write-flag.md)
+- [A CEL plan kept the range of a sequence's default](postgres-cel-default-range.md)
 - [A changed default briefly needs USAGE on its type's schema (open)](postgres-changed-default-privileges.md)
 - [A plan was refused for the driver's own trigger](postgres-check-blames-own-trigger.md)
 - [A check on the current date stops the stream](postgres-check-depends-on-time-zone.md)
@@ -329,22 +352,30 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Contract never took effect with thousands of tables](postgres-contract-lock-table.md)
 - [A table that 0.2.0 contracted lacked the required field triggers](postgres-contracted-by-0.2.0.md)
 - [A default and its sequence could not be dropped together](postgres-default-dependencies.md)
+- [A default of now() was shifted with `access: table`](postgres-default-in-session-zone.md)
 - [A default on an added column overwrote old-shape inserts](postgres-default-on-added-column.md)
 - [An application's role ran SQL as the driver](postgres-default-privileges.md)
 - [The view changed the value of a default](postgres-default-truncation.md)
 - [Deferred refinement lost fields, and contract left text unparsed](postgres-deferred-refinement.md)
 - [Contract committed although a view read a replaced column](postgres-dependent-view-in-new-schema.md)
 - [A view on the new shape blocked rollback and contract](postgres-dependent-view.md)
+- [A derived constraint acted at another moment than its original](postgres-derived-constraint-timing.md)
+- [A derived foreign key deleted a row of the old version](postgres-derived-key-deletes-failed-row.md)
+- [A derived check depended on the session's time zone](postgres-derived-object-meaning.md)
 - [An update of only an added column was acknowledged and dropped](postgres-direct-update-acknowledged.md)
 - [A move left a domain's check NOT VALID](postgres-domain-check-not-valid.md)
 - [A setting of the driver's role hid different time zones](postgres-driver-setting-hides-default.md)
 - [A dropped column did not get the plan's default](postgres-dropped-column-default.md)
+- [A check failed on an object that was dropped while it ran](postgres-dropped-object-in-check.md)
 - [After DROP DEFAULT on the view, a new-shape insert lost its values](postgres-dropped-view-default.md)
 - [After DROP COLUMN ... CASCADE, new-version reads got the old shape](postgres-dropped-view-reads.md)
 - [Dual-shape stayed pending after a scan had restarted](postgres-dual-shape-stays-pending.md)
 - [An empty address in the main job's test](postgres-empty-address-in-a-test.md)
 - [A table partitioned by the hash of an enum was never copied](postgres-enum-hash-partitions.md)
+- [A restored PostgreSQL primary was steered from the control log](postgres-epoch-replay.md)
+- [The example plan joined every address in US order](postgres-example-join-order.md)
 - [The shipped address plan was refused](postgres-example-plan-refused.md)
+- [The export of a lost site failed on one value, and changed others](postgres-export-changes-values.md)
 - [Foreign key checks kept contract waiting](postgres-foreign-key-usage.md)
 - [A stated remedy failed every write](postgres-foreign-state-remedy.md)
 - [A seal began although a table awaited its comparison](postgres-gates-read-two-inspections.md)
@@ -362,31 +393,49 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A key update skipped refinement](postgres-key-update-skips-refinement.md)
 - [The table-lock gate missed index builds and prepared transactions](postgres-lock-gate-holders.md)
 - [Overlapping transactions starved a rollback](postgres-lock-starvation.md)
+- [PostgreSQL 18 counts the table's and the view's reads in one entry](postgres-merged-statement-statistics.md)
 - [A removed column's name bound to another table's column](postgres-name-binds-to-outer-column.md)
+- [A natural join of two migrating tables returned no rows](postgres-natural-join.md)
 - [A NOT NULL domain failed every insert](postgres-not-null-domain.md)
+- [With `access: table`, an insert of null had the old shape](postgres-null-insert-has-old-shape.md)
+- [After contract, an old insert of null got the default](postgres-old-insert-of-null.md)
 - [Expand breaks a prepared SELECT * and COPY without columns](postgres-old-shape-limits.md)
+- [One row was never split, or stopped the work on all others](postgres-one-row-stops-refinement.md)
+- [Three clients read one URL differently](postgres-one-url-three-clients.md)
+- [An open `GRANT` on the target database kept both sites closed](postgres-open-grant-blocks-handover.md)
+- [Another table's column kept `shape-quiet` closed](postgres-other-tables-column-holds-gate.md)
 - [The owner's DDL outdated the trigger and the view](postgres-outdated-trigger.md)
 - [The database owner's pg_dump failed from the first migration on](postgres-owner-backup-fails.md)
 - [A partial save passed its guard after a write through the view](postgres-partial-save-after-view-write.md)
 - [A partial save passed its guard if the query text hid the column](postgres-partial-save-query-text.md)
 - [After a second start, an update replaced an independent value](postgres-partial-transform-restart.md)
 - [shape-quiet missed writes to partitions](postgres-partition-usage.md)
+- [A pending contract refused a foreign key's action](postgres-pending-contract-refuses-key-action.md)
 - [A phase change committed, and then stayed pending](postgres-pending-phase-change.md)
 - [The plan check advised granting a superuser's role](postgres-plan-check-advises-superuser-grant.md)
+- [The router kept a pool at another cluster's database](postgres-pool-of-another-cluster.md)
+- [The driver's settings stayed on a pooled connection](postgres-pooled-url.md)
 - [A dropped column's bytes outlive the purge on PostgreSQL](postgres-purged-bytes.md)
 - [shape-quiet counted any statement that contained the table's name](postgres-quiet-gate-word-match.md)
+- [`shape-quiet` counted time that no sample covered](postgres-quiet-period-gaps.md)
 - [shape-quiet missed a rare reader](postgres-rare-reader.md)
 - [The new shape was unreadable in expand and after a rollback](postgres-read-only-shape.md)
 - [A partition that was attached again kept outdated values](postgres-reattached-partition.md)
 - [Recurring reconnects held a rollback](postgres-reconnects-starve-rollback.md)
 - [After ENABLE TRIGGER, address changes missed the new shape](postgres-reenabled-trigger.md)
 - [Refinement stored a field that violated a foreign key](postgres-refinement-skips-foreign-key.md)
+- [A refused signal failed a confirmation, a promotion or a seal](postgres-refused-signal.md)
+- [The standby dropped the rows of a renamed partition](postgres-renamed-partition-dropped.md)
+- [A repair of the view erased the evidence of disabled triggers](postgres-repair-hides-disabled-triggers.md)
 - [One table's failed repair stopped another's refinement](postgres-repair-isolation.md)
 - [Renaming a replaced column fails every write (open)](postgres-replaced-column-renamed.md)
+- [A replaced function kept `shape-quiet` closed](postgres-replaced-function-holds-gate.md)
+- [A replaced trigger saw a changed default instead of the inserted value](postgres-replaced-trigger-changed-default.md)
 - [A replica's snapshot from before the conversion read null](postgres-replica-snapshot-reads-null.md)
 - [Reads failed on a replica with pg_temp first in the search_path](postgres-replica-temporary-schema.md)
 - [Reserved names turned function calls into casts](postgres-reserved-name-casts.md)
 - [Triggers and functions computed with the wrong unit](postgres-reused-column-name.md)
+- [A name that contract reused changed an old statement's meaning](postgres-reused-name-changed-meaning.md)
 - [A rollback needed the lock until an upgrade had had it](postgres-rollback-before-upgrade.md)
 - [A rollback waited for pg_dump](postgres-rollback-during-dump.md)
 - [A rollback during a commit stall left the new shape writable](postgres-rollback-during-stall.md)
@@ -394,9 +443,12 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A function of the table's row type returned another column under a reused name](postgres-row-function-reused-name.md)
 - [One address stopped all refinement](postgres-row-stops-refinement.md)
 - [Functions of the row type returned other columns' values](postgres-row-type-functions.md)
+- [A `%ROWTYPE` variable got another column's value](postgres-row-type-variable.md)
 - [A trigger's row variable held other columns' values](postgres-row-variables.md)
 - [migrate rows failed on two collations](postgres-rows-with-two-collations.md)
 - [Attached and subscribed rows were never translated](postgres-rows-without-trigger.md)
+- [A replaced trigger made the new version's save fail](postgres-save-beside-replaced-trigger.md)
+- [A save that crossed refinement undid the split, or mixed two addresses](postgres-save-crosses-refinement.md)
 - [A new role silently used the old shape](postgres-schema-usage.md)
 - [A second attempt was checked against the first one's columns](postgres-second-attempt-outdated-columns.md)
 - [A second attempt could not replace one more column](postgres-second-attempt-refused.md)
@@ -407,9 +459,13 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [An insert from a staging table stored null in an added column](postgres-staged-insert.md)
 - [The triggers missed the statement that fired them](postgres-statement-hidden-by-call-stack.md)
 - [Contract deleted values from a column of the row type](postgres-stored-row-type.md)
+- [Stored transaction ids went back at a cutover](postgres-stored-transaction-ids.md)
+- [A straggler's insert lost a renamed column's value](postgres-straggler-lost-renamed-column.md)
 - [After contract, a straggler wrote to another table](postgres-straggler-other-table.md)
 - [Contract does not refuse a straggler that uses its own view](postgres-straggler-own-view.md)
 - [After contract, a straggler wrote to a partition](postgres-straggler-partition.md)
+- [A straggler's `SELECT *` returned null](postgres-straggler-read-null.md)
+- [A straggler's subquery deleted another table's rows](postgres-straggler-subquery-deleted-rows.md)
 - [A superuser's partition kept a rollback pending, with no remedy](postgres-superuser-partition-blocks-phase.md)
 - [A rollback waited for a comparison that never came](postgres-superuser-partition-hides-remedy.md)
 - [A cutover lost a partition that was in the driver's schema](postgres-table-in-driver-schema.md)
@@ -421,7 +477,9 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Contract changed the unit that a history trigger stored](postgres-trigger-reused-name.md)
 - [An old version could truncate a partition that 0.2.0 contracted](postgres-truncate-of-retired-partition.md)
 - [A collation, a default, a setting and a later trigger were ignored](postgres-unchecked-settings.md)
+- [`shape-quiet` missed the old version's writes](postgres-uncounted-table-writes.md)
 - [A move validated a check that its owner had left NOT VALID](postgres-unvalidated-check-gets-validated.md)
+- [An upgrade beside a dump stalled old-shape writes](postgres-upgrade-beside-a-dump.md)
 - [shape-quiet took a statement's shape from its search_path alone](postgres-usage-by-search-path.md)
 - [An EXECUTE after a comment counted for the wrong shape](postgres-usage-commented-execute.md)
 - [A trigger that used TG_RELID::regclass kept shape-quiet closed](postgres-usage-generic-trigger.md)
@@ -433,6 +491,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A textual copy of a default failed inserts, and was dropped from other tables](postgres-wrapped-defaults.md)
 - [An amendment undid an acknowledged write](postgres-write-after-amendment.md)
 - [After a discard, new-version writes reached the old shape](postgres-write-after-discard.md)
+- [A statement on an unconverted row erased its value](postgres-write-meets-unconverted-row.md)
 - [SQL writes carry no epoch or request id (open)](postgres-writes-carry-no-epoch.md)
 - [Rows with another row's address could not be listed](postgres-wrong-fields-not-listed.md)
 
@@ -489,6 +548,8 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [The status advised replacing running nodes after a cutover](node-add-advice-after-cutover.md)
 - [A target that stalls after the decision breaks the 2 s bound](overload-breaks-pause-bound.md)
 - [A rollback after a pause waited for a site copy without end](paused-copy-blocks-rollback.md)
+- [A promotion misjudged a site that had been restored](promotion-after-a-restore.md)
+- [A promotion forgot that the table's triggers had been disabled](promotion-forgets-disabled-triggers.md)
 - [The runbook had no remedy for store nodes restored from before a cutover](restore-from-before-a-cutover-has-no-remedy.md)
 - [Slow disks aborted every rollback that would leave them](rollback-from-slow-disks.md)
 - [A seal and a loss fence last while the control log has no majority](seal-and-fence-without-control.md)
@@ -575,6 +636,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Detach abandoned the only copy](detach-abandons-only-copy.md)
 - [A detached site kept the purged columns](detached-site-keeps-purged-columns.md)
 - [`Row.encode()` skipped validation](encoded-row-validation.md)
+- [A write to a failed row did not read back](failed-row-does-not-read-back.md)
 - [The status reported a waiting erasure with nothing to erase](false-waiting-erasure.md)
 - [A hung device for `rows/` stalled the migration](hung-row-device.md)
 - [A standby follower that missed a part of a site copy repeated it](late-follower-repeats-copy.md)
@@ -594,11 +656,15 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 - [An advance to contract dropped a waiting start, and succeeded](advance-replaces-start.md)
 - [After a bundle was copied again, no command could stop its nodes](bundle-hides-running-nodes.md)
+- [Cleanup dropped the split's check](cleanup-dropped-the-splits-check.md)
+- [Cleanup took another table than its prompt had named](cleanup-took-an-unconfirmed-table.md)
 - [Concurrent additions of a node all succeeded](concurrent-node-add.md)
 - [The status called a congested link broken](congested-link-reported-broken.md)
 - [A damaged file stopped a running node until someone started it](damage-stops-running-node.md)
 - [A damaged `identity.json` stopped a node at every start](damaged-identity-file.md)
+- [Detach gave up a standby that might be ahead](detach-needs-evidence.md)
 - [A drain during an outage of the link repeated the site copy](drain-during-an-outage.md)
+- [Formats were edited after their release](formats-edited-after-release.md)
 - [Incomplete TLS handshakes exhausted direct memory](handshake-memory.md)
 - [A hot shard's writes stopped yielding to its neighbors](hot-shard-delays-neighbors.md)
 - [An invalid port stopped every control leader](invalid-node-address.md)
