@@ -14,6 +14,9 @@ public interface ManagedProcess {
 
   Role getRole();
 
+  /** Returns a name that is unique in the run. */
+  String getName();
+
   Path getLogFile();
 
   /** Returns the process unless it has exited. */

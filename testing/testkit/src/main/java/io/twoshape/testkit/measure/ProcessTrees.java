@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Reads the CPU time of process trees from {@code /proc}. */
-final class ProcessTrees {
+/** Reads process trees and their CPU time from {@code /proc}. */
+public final class ProcessTrees {
   private static final double TICKS_PER_SECOND = 100;
 
   /** The index of utime after the command's name. stime, cutime and cstime follow it. */
@@ -19,10 +19,21 @@ final class ProcessTrees {
   static double readCpuSeconds(ProcessHandle root) {
     String pid = Long.toString(root.pid());
     long ticks = readTicks(pid);
-    for (String child : splitWords(readFile(Path.of("/proc", pid, "task", pid, "children")))) {
+    for (String child : readChildIds(pid)) {
       ticks += readTicks(child);
     }
     return ticks / TICKS_PER_SECOND;
+  }
+
+  /** Lists the children of the main thread. {@link ProcessHandle#children} reads every process. */
+  public static List<ProcessHandle> listChildren(ProcessHandle parent) {
+    return readChildIds(Long.toString(parent.pid())).stream()
+        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+        .toList();
+  }
+
+  private static List<String> readChildIds(String pid) {
+    return splitWords(readFile(Path.of("/proc", pid, "task", pid, "children")));
   }
 
   private static long readTicks(String pid) {

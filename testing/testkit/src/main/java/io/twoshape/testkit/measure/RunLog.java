@@ -25,6 +25,7 @@ public record RunLog(
     List<HistoryEntry> controlHistory,
     List<FaultRecord> faults,
     List<String> faultWarnings,
+    List<StallRecord> stalls,
     List<StatusSample> statusSamples,
     List<ShardTimeline.Span> spans,
     List<NodeResources> nodes,
@@ -100,6 +101,9 @@ public record RunLog(
       int nodeId,
       Interval interval,
       boolean insideSwitch) {}
+
+  /** One burst in which a process and its children were stopped. */
+  public record StallRecord(String process, Interval interval) {}
 
   /** The control leader's view at one time. {@code lagMs} is negative if the lag is unknown. */
   public record StatusSample(

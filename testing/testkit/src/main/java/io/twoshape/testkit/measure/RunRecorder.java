@@ -19,6 +19,7 @@ public final class RunRecorder {
   private final List<Interval> controlWindows = new ArrayList<>();
   private final List<RunLog.FaultRecord> faults = new ArrayList<>();
   private final List<String> faultWarnings = new ArrayList<>();
+  private final List<RunLog.StallRecord> stalls = new ArrayList<>();
   private final List<RunLog.StatusSample> statusSamples = new ArrayList<>();
   private final LongSummaryStatistics heldByLagCounts = new LongSummaryStatistics();
   private final ShardTimeline shardTimeline = new ShardTimeline();
@@ -83,6 +84,10 @@ public final class RunRecorder {
   public synchronized void addFaultWarning(String warning) {
     faultWarnings.add(warning);
     reportMessage("warning: " + warning);
+  }
+
+  public synchronized void addStall(RunLog.StallRecord stall) {
+    stalls.add(stall);
   }
 
   public synchronized void addStatus(StatusSummary status) {
@@ -163,6 +168,7 @@ public final class RunRecorder {
         controlHistory,
         List.copyOf(faults),
         List.copyOf(faultWarnings),
+        List.copyOf(stalls),
         List.copyOf(statusSamples),
         shardTimeline.listSpans(),
         nodes,

@@ -148,10 +148,11 @@ public class PostgresDatabase implements BenchDatabase {
                 .anyMatch(
                     step ->
                         step.action() instanceof Action.LaggedCutover
+ || step.action() instanceof Action.Stall
                             || step.faults().stream().anyMatch(PostgresDatabase::affectsDatabases));
     if (needsControl && !controlsProcesses()) {
       throw new ClusterException(
-          "handwritten, lagged_switch, and faults of a server, the route or the link, need servers that bench has started; omit --dir");
+          "handwritten, lagged_switch, stall, and faults of a server, the route or the link, need servers that bench has started; omit --dir");
     }
   }
 

@@ -60,6 +60,7 @@ public record BenchReport(
     List<SlowWrites.SlowWrite> slowWrites,
     List<RunLog.FaultRecord> faults,
     List<String> faultWarnings,
+    List<RunLog.StallRecord> stalls,
     List<RunLog.NodeResources> nodes) {
   static final int FORMAT_VERSION = 1;
 

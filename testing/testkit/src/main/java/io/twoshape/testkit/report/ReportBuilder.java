@@ -157,6 +157,7 @@ public final class ReportBuilder {
         measurements.slowWrites().listWrites(),
         run.faults(),
         run.faultWarnings(),
+        run.stalls(),
         run.nodes());
   }
 

@@ -8,6 +8,7 @@ import io.twoshape.testkit.report.BenchReport.StepReport;
 import io.twoshape.testkit.report.BenchReport.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -216,6 +217,21 @@ public final class ReportSummary {
                     "%,d MiB resident (node %d)".formatted(node.peakRssMib(), node.id())));
   }
 
+  private static String describeStalls(List<RunLog.StallRecord> stalls) {
+    DoubleSummaryStatistics seconds =
+        stalls.stream().mapToDouble(stall -> stall.interval().computeSeconds()).summaryStatistics();
+    long processCount = stalls.stream().map(RunLog.StallRecord::process).distinct().count();
+    double spanSeconds =
+        stalls.getLast().interval().endSeconds() - stalls.getFirst().interval().startSeconds();
+    return "%,d bursts of up to %.0f ms stopped %d processes for %.1f%% of %.0f s"
+        .formatted(
+            stalls.size(),
+            1e3 * seconds.getMax(),
+            processCount,
+            100 * seconds.getSum() / processCount / spanSeconds,
+            spanSeconds);
+  }
+
   private void addFailureFigures() {
     if (!report.unansweredWriteOutcomes().isEmpty()) {
       figures.put(
@@ -238,6 +254,9 @@ public final class ReportSummary {
               .formatted(
                   report.faults().size(),
                   report.faults().stream().filter(RunLog.FaultRecord::insideSwitch).count()));
+    }
+    if (!report.stalls().isEmpty()) {
+      figures.put("Stalls", describeStalls(report.stalls()));
     }
     if (!report.faultWarnings().isEmpty()) {
       figures.put(

@@ -9,6 +9,7 @@ import io.twoshape.testkit.database.ManagedProcess;
 import io.twoshape.testkit.fault.ColdRestart;
 import io.twoshape.testkit.fault.FaultInjector;
 import io.twoshape.testkit.fault.LinkControl;
+import io.twoshape.testkit.fault.StallInjector;
 import io.twoshape.testkit.measure.HeapMonitor;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LatencySummary;
@@ -45,6 +46,7 @@ final class StepRunner {
   private final StatusWaiter waiter;
   private final LinkControl link;
   private final FaultInjector faults;
+  private final StallInjector stalls;
   private final HeapMonitor heaps;
   private final ResourceMonitor resources;
   private final List<Integer> localNodeIds;
@@ -80,13 +82,15 @@ final class StepRunner {
             context.probeClient(),
             recorder,
             context.workload().seed());
+    stalls = StallInjector.createFor(context.database(), recorder, context.workload().seed());
     heaps = new HeapMonitor(context.getCluster().getDirectory(), scenario.heapSampleInterval());
     resources = new ResourceMonitor(context.database(), heaps);
     localNodeIds = resources.getResources().stream().map(RunLog.NodeResources::id).toList();
   }
 
   void runSteps() {
-    try (TaskGroup monitors = new TaskGroup()) {
+    try (TaskGroup monitors = new TaskGroup();
+ stalls) {
       // The control leader reads every shard's report for each summary.
       monitors.startRepeating(
           Duration.ofMillis(Math.max(STATUS_INTERVAL_MILLIS_MIN, context.workload().shardCount())),
@@ -156,6 +160,7 @@ final class StepRunner {
       case Action.ControlWindows windows -> runControlWindows(windows);
       case Action.RestartSite restart ->
           new ColdRestart(context.getCluster()).restartSite(restart.site(), recorder);
+      case Action.Stall stall -> stalls.setStalls(stall);
       case Action.RunCommand run -> operator.runCommand(run.command());
       case Action.Audit audit -> {
         long startMicros = RunClock.readMicros();

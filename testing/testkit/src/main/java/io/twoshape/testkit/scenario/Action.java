@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import java.time.Duration;
+import java.util.random.RandomGenerator;
 
 /** What a {@link ScenarioStep} does. */
 public sealed interface Action {
@@ -44,6 +45,19 @@ public sealed interface Action {
 
   /** Runs an operator command that changes no phase. */
   record RunCommand(Command command) implements Action {}
+
+  /** From now on, stops each process for {@code share} of the time, in random bursts. */
+  record Stall(double share, Duration burstMin, Duration burstMax) implements Action {
+    public Duration drawBurst(RandomGenerator random) {
+      return Duration.ofNanos(random.nextLong(burstMin.toNanos(), burstMax.toNanos() + 1));
+    }
+
+    /** The gaps are exponential, so one burst can follow another at once. */
+    public Duration drawGap(RandomGenerator random) {
+      double meanNanos = burstMin.plus(burstMax).toNanos() / 2.0 * (1 - share) / share;
+      return Duration.ofNanos((long) (meanNanos * random.nextExponential()));
+    }
+  }
 
   /** Moves the share of new-version clients to {@code share}, in the background. */
   record RollOut(double share, Duration duration) implements ClientAction {}

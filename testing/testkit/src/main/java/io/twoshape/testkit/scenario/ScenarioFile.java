@@ -96,7 +96,7 @@ public final class ScenarioFile {
             .map(node -> PostgresSetup.parse(node, cluster.shardCount()))
             .orElse(null),
         root.find("decide_at").map(site -> site.asEnum(DecisionSite.class)).orElse(null),
-        new StepParser(new FaultParser(cluster.shardCount(), link, usesPostgres))
+        new StepParser(new FaultParser(cluster.shardCount(), link, usesPostgres), usesPostgres)
             .parseSteps(root.get("steps")));
   }
 

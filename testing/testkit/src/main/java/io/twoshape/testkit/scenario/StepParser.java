@@ -32,6 +32,7 @@ final class StepParser {
               Map.entry("lagged_switch", List.of("hold")),
               Map.entry("control_windows", List.of("interval")),
               Map.entry("cold_restart", List.of()),
+              Map.entry("stall", List.of("burst_min", "burst_max")),
               Map.entry("audit", List.of()),
               Map.entry("command", List.of()),
               Map.entry("throttle", List.of()),
@@ -56,11 +57,14 @@ final class StepParser {
   }
 
   private final FaultParser faultParser;
+  private final boolean usesPostgres;
   private final List<ScenarioStep> steps = new ArrayList<>();
   private Phase phase = Phase.BASELINE;
   private boolean stragglersFrozen;
+  private boolean stalling;
 
-  StepParser(FaultParser faultParser) {
+  StepParser(FaultParser faultParser, boolean usesPostgres) {
+    this.usesPostgres = usesPostgres;
     this.faultParser = faultParser;
   }
 
@@ -93,6 +97,10 @@ final class StepParser {
     String key = findActionKey(node);
     String note = node.getText("note", "");
     List<Fault> faults = node.getList("faults").stream().map(faultParser::parseFault).toList();
+    if ((stalling || key.equals("stall"))
+        && faults.stream().anyMatch(fault -> fault.kinds().contains(Fault.Kind.FREEZE))) {
+      throw node.createError("the next stall would end a freeze early; put 'stall: 0' before it");
+    }
     if (!key.equals("switch")) {
       steps.add(
           new ScenarioStep(
@@ -152,6 +160,7 @@ final class StepParser {
             value.asInt(1, STEP_COUNT_MAX), node.getDuration("interval", Duration.ofSeconds(1)));
       }
       case "cold_restart" -> new Action.RestartSite(value.asEnum(Site.class));
+      case "stall" -> parseStall(node);
       case "audit" ->
           new Action.Audit(value.asEnum(ShapeName.class).name().toLowerCase(Locale.ROOT));
       case "command" -> new Action.RunCommand(parseCommand(value));
@@ -173,6 +182,20 @@ final class StepParser {
       case "rate" -> new Action.SetRate(value.asDouble(0, 1000));
       default -> throw new IllegalStateException("no parser for action " + key);
     };
+  }
+
+  private Action.Stall parseStall(YamlNode node) {
+    if (!usesPostgres) {
+      throw node.createError("'stall' is not available on the row store");
+    }
+    Duration burstMax = node.getDuration("burst_max", Duration.ofMillis(300));
+    Duration burstMin = node.getDuration("burst_min", burstMax);
+    if (burstMax.toMillis() == 0 || burstMin.compareTo(burstMax) > 0) {
+      throw node.createError("'burst_max' must be at least 1ms, and at least 'burst_min'");
+    }
+    double share = node.get("stall").asDouble(0, 0.9);
+    stalling = share > 0;
+    return new Action.Stall(share, burstMin, burstMax);
   }
 
   private static Command parseCommand(YamlNode value) {

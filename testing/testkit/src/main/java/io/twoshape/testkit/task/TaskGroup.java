@@ -9,12 +9,19 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs tasks on virtual threads. Closing it waits for all of them and rethrows the first failure.
- */
+/** Runs each task on a new thread. Closing it waits for all and rethrows the first failure. */
 public final class TaskGroup implements AutoCloseable {
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService executor;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  /** Uses virtual threads. */
+  public TaskGroup() {
+    this(Thread.ofVirtual());
+  }
+
+  public TaskGroup(Thread.Builder threads) {
+    executor = Executors.newThreadPerTaskExecutor(threads.factory());
+  }
 
   /**
    * Runs {@code task} for every value, {@code parallelism} at a time, and stops after a failure.

@@ -328,6 +328,7 @@ class ReportBuilderTest {
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
         List.of(
             createSample(11, false, 5000),
             createSample(20, true, 120),

@@ -47,7 +47,7 @@ class ScenarioFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"dovetail-local", "postgres-local", "postgres-64-shards", "postgres-dovetail"})
+  @CsvSource({"dovetail-local", "postgres-local", "postgres-64-shards", "postgres-64-shards-stalls", "postgres-dovetail"})
   void mainJobHas21Cutovers(String name) {
     assertThat(ScenarioFile.load(SCENARIOS.resolve(name + ".yaml")).steps())
         .extracting(ScenarioStep::action)
@@ -113,6 +113,7 @@ class ScenarioFileTest {
       {await: purge}                                         | purge starts in phase contract
       {control_windows: 21}                                  | needs phase site-cutover
       {wake_stragglers: 1s}                                  | must alternate
+      {stall: 0.15}                                          | not available on the row store
       {wait: 1s, faults: [{kind: kill}]}                     | missing key 'target'
       {wait: 1s, faults: [{kind: slow-link}]}                | slow-link needs
       {repeat: 9999, steps: [{repeat: 9999, steps: [rate: 1]}]} | more than 100000 steps
@@ -141,6 +142,32 @@ class ScenarioFileTest {
                         .formatted(section, fault)))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void freezeIsRefusedOnlyDuringStalls() throws IOException {
+    String body =
+        """
+        rows: {count: 10}
+        postgres: {}
+        steps: [stall: 0.15, stall: %s, {wait: 1s, faults: [{kind: freeze, target: router}]}]
+        """;
+
+    assertThat(loadScenario(body.formatted("0")).steps()).hasSize(3);
+    assertThatThrownBy(() -> loadScenario(body.formatted("0.1")))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("would end a freeze early");
+  }
+
+  @Test
+  void stalledScenarioDiffersOnlyInItsStalls() {
+    Scenario stalled = ScenarioFile.load(SCENARIOS.resolve("postgres-64-shards-stalls.yaml"));
+    Scenario plain = ScenarioFile.load(SCENARIOS.resolve("postgres-64-shards.yaml"));
+
+    assertThat(stalled).usingRecursiveComparison().ignoringFields("name", "steps").isEqualTo(plain);
+    assertThat(stalled.steps())
+        .filteredOn(step -> !(step.action() instanceof Action.Stall))
+        .isEqualTo(plain.steps());
   }
 
   private Scenario loadScenario(String body) throws IOException {

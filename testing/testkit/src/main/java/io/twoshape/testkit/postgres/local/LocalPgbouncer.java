@@ -29,6 +29,10 @@ record LocalPgbouncer(Site site, Path directory, int port) {
         .formatted(hasSocket() ? directory : getConsoleUrl().host(), port, SiteServer.DRIVER_ROLE);
   }
 
+  String getName() {
+    return directory.getFileName().toString();
+  }
+
   Path getPoolFile() {
     return directory.resolve("pools.ini");
   }
@@ -65,7 +69,7 @@ record LocalPgbouncer(Site site, Path directory, int port) {
         "[pgbouncer]\n%s\n[databases]\n%%include %s\n"
             .formatted(Joiner.on('\n').withKeyValueSeparator(" = ").join(settings), getPoolFile()));
     return new RouteProcess(
-        files.buildCommand("pgbouncer", "pgbouncer.ini"), directory.resolve("log"), "process up");
+        getName(), files.buildCommand("pgbouncer", "pgbouncer.ini"), directory.resolve("log"), "process up");
   }
 
   private boolean hasSocket() {

@@ -113,7 +113,7 @@ final class PgbouncerRoute implements LocalRoute {
     Collections.addAll(
         router.command(),
         "--dir=" + cluster.getDirectory().getPath(),
-        "--name=" + pgbouncer.directory().getFileName(),
+        "--name=" + pgbouncer.getName(),
         "--pgbouncer=" + pgbouncer.formatRouterUrl(),
         "--file=" + pgbouncer.getPoolFile());
     IntStream.range(0, shardCount)
@@ -122,7 +122,7 @@ final class PgbouncerRoute implements LocalRoute {
     router.command().addAll(options);
     router.environment().putAll(credentials.createEnvironment(pgbouncer.site()));
     // A router prints nothing when it is ready, so the run waits for its pools instead.
-    routers.add(new RouteProcess(router, pgbouncer.directory().resolve("router.log"), ""));
+    routers.add(new RouteProcess(pgbouncer.getName() + "-router", router, pgbouncer.directory().resolve("router.log"), ""));
   }
 
   @Override

@@ -23,13 +23,15 @@ final class RouteProcess implements ManagedProcess {
    */
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
+  private final String name;
   private final ProcessBuilder builder;
   private final Path logFile;
   private final Pattern readyLine;
   private volatile @Nullable Process process;
 
   /** The process serves requests once its output matches {@code readyLine}. */
-  RouteProcess(ProcessBuilder builder, Path logFile, String readyLine) {
+  RouteProcess(String name, ProcessBuilder builder, Path logFile, String readyLine) {
+    this.name = name;
     this.logFile = logFile;
     this.readyLine = Pattern.compile(readyLine);
     if (Files.isExecutable(SETSID)) {
@@ -45,6 +47,11 @@ final class RouteProcess implements ManagedProcess {
   @Override
   public Role getRole() {
     return Role.ROUTE;
+  }
+
+  @Override
+  public String getName() {
+    return name;
   }
 
   @Override

@@ -147,6 +147,11 @@ final class SiteServer implements ManagedProcess {
   }
 
   @Override
+  public String getName() {
+    return server.directory().getPath().getFileName().toString();
+  }
+
+  @Override
   public Path getLogFile() {
     return server.directory().getPath().resolve("log");
   }
