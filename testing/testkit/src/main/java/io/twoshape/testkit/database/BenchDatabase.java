@@ -1,5 +1,7 @@
 package io.twoshape.testkit.database;
 
+import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Multimap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.rpc.emulation.LinkConditions;
@@ -7,6 +9,7 @@ import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.testkit.scenario.Fault;
 import io.twoshape.testkit.scenario.Scenario;
 import io.twoshape.testkit.workload.WorkloadConnector;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,6 +47,11 @@ public interface BenchDatabase {
   /** Returns the processes on this machine that are not nodes of the cluster. */
   default List<ManagedProcess> listProcesses() {
     return List.of();
+  }
+
+  /** Returns, by role, the {@code /proc} directories of local threads that relay requests. */
+  default Multimap<String, Path> listRouteThreads() {
+    return ImmutableMultimap.of();
   }
 
   /** Returns the process that {@code target} names, or empty if it names a node of the cluster. */

@@ -48,12 +48,18 @@ public final class StallInjector implements AutoCloseable {
   /** Returns an injector for the nodes and the other processes of {@code database}. */
   public static StallInjector createFor(BenchDatabase database, RunRecorder recorder, long seed) {
     Map<String, Supplier<Optional<ProcessHandle>>> processes = new TreeMap<>();
-    database.listProcesses().forEach(process -> processes.put(process.getName(), process::findProcess));
+    database
+        .listProcesses()
+        .forEach(process -> processes.put(process.getName(), process::findProcess));
     LocalCluster cluster = database.getCluster();
     for (NodeEntry node : cluster.getDirectory().getConfig().nodes()) {
       processes.put("node-" + node.id(), () -> cluster.findProcess(node.id()));
     }
-    return new StallInjector(processes, (name, startMicros) -> recorder.addStall(new RunLog.StallRecord(name, recorder.measureInterval(startMicros))), seed);
+    return new StallInjector(
+        processes,
+        (name, startMicros) ->
+            recorder.addStall(new RunLog.StallRecord(name, recorder.measureInterval(startMicros))),
+        seed);
   }
 
   /** Replaces the current stalls with {@code stall}, which continues in the background. */
@@ -76,7 +82,8 @@ public final class StallInjector implements AutoCloseable {
           RandomGenerator processRandom = random.split();
           tasks.startTask(
               () -> {
-                while (!Uninterruptibles.awaitUninterruptibly(ended, stall.drawGap(processRandom))) {
+                while (!Uninterruptibles.awaitUninterruptibly(
+                    ended, stall.drawGap(processRandom))) {
                   Duration burst = stall.drawBurst(processRandom);
                   finder.get().ifPresent(process -> stallProcess(name, process, burst, ended));
                 }

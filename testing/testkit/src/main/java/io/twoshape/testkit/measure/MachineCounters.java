@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** The kernel's CPU and disk counters at one time. They are 0 without {@code /proc}. */
@@ -45,13 +46,15 @@ record MachineCounters(
         sumField(disks, WRITTEN_SECTORS_INDEX));
   }
 
-  MachineSeries.Sample computeSampleSince(MachineCounters earlier) {
+  MachineSeries.Sample computeSampleSince(
+      MachineCounters earlier, Map<String, MachineSeries.ThreadLoad> threads) {
     double sectorsPerMibSecond = SECTORS_PER_MIB * (seconds - earlier.seconds);
     return new MachineSeries.Sample(
         new Interval((double) Math.round(earlier.seconds), (double) Math.round(seconds)),
         100.0 * (stealTicks - earlier.stealTicks) / Math.max(1, cpuTicks - earlier.cpuTicks),
         (readSectors - earlier.readSectors) / sectorsPerMibSecond,
-        (writtenSectors - earlier.writtenSectors) / sectorsPerMibSecond);
+        (writtenSectors - earlier.writtenSectors) / sectorsPerMibSecond,
+        threads);
   }
 
   private static String[] splitFields(String line) {

@@ -1,5 +1,6 @@
 package io.twoshape.testkit.measure;
 
+import com.google.common.collect.Multimap;
 import io.twoshape.testkit.task.TaskGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fills a {@link MachineSeries} in the background, so that a report can explain its stalls. */
@@ -22,9 +24,12 @@ public final class MachineMonitor {
   private volatile boolean stopped;
 
   /** Starts to sample, and to time fsyncs in {@code probeDirectory} unless it is null. */
-  public MachineMonitor(long originMicros, @Nullable Path probeDirectory) {
+  public MachineMonitor(
+      long originMicros,
+      @Nullable Path probeDirectory,
+      Supplier<Multimap<String, Path>> threadsByRole) {
     this.originMicros = originMicros;
-    tasks.startTask(this::sampleCounters);
+    tasks.startTask(() -> sampleCounters(new SchedulerSampler(threadsByRole)));
     if (probeDirectory != null) {
       tasks.startTask(() -> timeFsyncs(probeDirectory));
     }
@@ -37,14 +42,19 @@ public final class MachineMonitor {
     return series;
   }
 
-  private void sampleCounters() {
+  private void sampleCounters(SchedulerSampler scheduler) {
     MachineCounters previous = readCounters();
+    var _ = scheduler.sampleLoads(previous.seconds());
     do {
       double remainingSeconds =
           Math.round(previous.seconds()) + 1 - RunClock.measureSecondsSince(originMicros);
       RunClock.sleepFor(Duration.ofNanos((long) (1e9 * remainingSeconds)));
       MachineCounters current = readCounters();
-      series.samples().add(current.computeSampleSince(previous));
+      series
+          .samples()
+          .add(
+              current.computeSampleSince(
+                  previous, scheduler.sampleLoads(current.seconds() - previous.seconds())));
       previous = current;
     } while (!stopped);
   }

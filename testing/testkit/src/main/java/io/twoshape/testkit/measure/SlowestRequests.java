@@ -49,6 +49,22 @@ public final class SlowestRequests {
     return worstMicros / 1e3;
   }
 
+  /**
+   * Returns the age of the oldest request that is unanswered at {@code seconds}, or 0. It errs
+   * toward an older one, by under one slot.
+   */
+  public double findBacklogMillis(double seconds) {
+    double micros = seconds * 1e6;
+    double backlogMicros = 0;
+    for (int slot = 0; slot < worstMicrosBySlot.length; slot++) {
+      double ageMicros = micros - (double) slot * slotMicros;
+      if (ageMicros <= slotMicros + (long) worstMicrosBySlot[slot]) {
+        backlogMicros = Math.max(backlogMicros, Math.min(ageMicros, worstMicrosBySlot[slot]));
+      }
+    }
+    return backlogMicros / 1e3;
+  }
+
   void addAll(SlowestRequests other) {
     for (int slot = 0; slot < other.worstMicrosBySlot.length; slot++) {
       if (other.worstMicrosBySlot[slot] > 0) {

@@ -148,7 +148,7 @@ public class PostgresDatabase implements BenchDatabase {
                 .anyMatch(
                     step ->
                         step.action() instanceof Action.LaggedCutover
- || step.action() instanceof Action.Stall
+                            || step.action() instanceof Action.Stall
                             || step.faults().stream().anyMatch(PostgresDatabase::affectsDatabases));
     if (needsControl && !controlsProcesses()) {
       throw new ClusterException(

@@ -138,6 +138,7 @@ public record BenchReport(
    * One cutover command.
    *
    * @param sealCount above 1 if the orchestrator aborted an attempt and tried again
+   * @param sealBacklogsMs the age of the oldest unanswered request when each seal was proposed
    * @param commandWritePauseMs the slowest write during the command, with its wait for the gates
    * @param shardWritePausesMs each shard's write pause, or 0 if it is below 50 ms
    * @param history the control log's entries for the epochs that the command created
@@ -146,6 +147,7 @@ public record BenchReport(
       Site targetSite,
       boolean completed,
       long sealCount,
+      List<Double> sealBacklogsMs,
       double gateWaitMs,
       double commandWritePauseMs,
       @JsonUnwrapped PauseWindow window,

@@ -5,6 +5,7 @@ import io.twoshape.checker.HistoryChecker;
 import io.twoshape.checker.format.PartitionRange;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LatencySummary;
@@ -22,10 +23,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,11 +166,21 @@ public final class ReportBuilder {
 
   private BenchReport.CutoverReport describeCutover(RunLog.CutoverRecord record) {
     PauseWindow window = measurePauses(record.interval());
+    List<HistoryEntry> history =
+        run.controlHistory().stream()
+            .filter(
+                entry ->
+                    entry.epoch().number() > record.startEpoch()
+                        && entry.epoch().number() <= record.endEpoch())
+            // The last epoch lasts beyond the cutover, so it also has the commands that follow.
+            .takeWhile(entry -> !entry.action().startsWith("migrate "))
+            .toList();
     return new BenchReport.CutoverReport(
         record.targetSite(),
         record.completed(),
         // Each attempt takes two epochs: its seal and its decision.
         (record.endEpoch() - record.startEpoch()) / 2,
+        measureSealBacklogs(history),
         record.gateWaitMs(),
         measurements.slowestWrites().findWorstMillis(record.commandInterval()),
         window,
@@ -178,14 +191,22 @@ public final class ReportBuilder {
                 writes ->
                     Math.min(writes.findWorstMillis(record.interval()), window.writePauseMs()))
             .toList(),
-        run.controlHistory().stream()
-            .filter(
-                entry ->
-                    entry.epoch().number() > record.startEpoch()
-                        && entry.epoch().number() <= record.endEpoch())
-            // The last epoch lasts beyond the cutover, so it also has the commands that follow.
-            .takeWhile(entry -> !entry.action().startsWith("migrate "))
-            .toList());
+        history);
+  }
+
+  private List<Double> measureSealBacklogs(List<HistoryEntry> history) {
+    Set<Long> sealedEpochs = new HashSet<>();
+    List<Double> backlogsMillis = new ArrayList<>();
+    for (HistoryEntry entry : history) {
+      if (entry.epoch().sealed() && sealedEpochs.add(entry.epoch().number())) {
+        double seconds = (entry.timeMillis() - run.startTimeMillis()) / 1e3;
+        backlogsMillis.add(
+            Math.max(
+                measurements.slowestWrites().findBacklogMillis(seconds),
+                measurements.slowestReads().findBacklogMillis(seconds)));
+      }
+    }
+    return backlogsMillis;
   }
 
   private PauseWindow measurePauses(Interval interval) {

@@ -122,6 +122,7 @@ public final class ReportSummary {
                       .max()
                       .orElseThrow()));
       figures.put("Worst read pause", "%.0f ms".formatted(report.worstReadPauseMs()));
+      addCutoverConditions();
     }
     if (!report.controlWindows().isEmpty()) {
       figures.put(
@@ -145,6 +146,34 @@ public final class ReportSummary {
           "worst %,d ms outside the copy and the drill; unknown in %d samples"
               .formatted(report.lag().worstMs(), report.lag().unknownSampleCount()));
     }
+  }
+
+  /** Shows whether a pause began with a queue, or on a machine that was short of cores. */
+  private void addCutoverConditions() {
+    LatencySummary backlogs =
+        LatencySummary.summarize(
+            report.switches().stream().flatMap(each -> each.sealBacklogsMs().stream()).toList());
+    if (backlogs.count() > 0) {
+      figures.put(
+          "Backlog before a seal",
+          "oldest request %.0f ms in the median of %d seals, %.0f ms in the worst"
+              .formatted(backlogs.p50Ms(), backlogs.count(), backlogs.maxMs()));
+    }
+    MachineSeries.Summary machine =
+        report.switches().stream()
+            .map(BenchReport.CutoverReport::window)
+            .max(Comparator.comparingDouble(BenchReport.PauseWindow::writePauseMs))
+            .orElseThrow()
+            .machine();
+    StringBuilder text = new StringBuilder("steal time %.1f%%".formatted(machine.stealPercent()));
+    machine
+        .threads()
+        .forEach(
+            (role, load) ->
+                text.append(
+                    "; %s ran for %.0f%% and waited for a core for %.0f%%"
+                        .formatted(role, load.cpuPercent(), load.runQueuePercent())));
+    figures.put("In the worst switch", text.toString());
   }
 
   private void addLatencyFigures() {

@@ -40,7 +40,9 @@ record RunContext(
   MachineMonitor startMachineMonitor(long originMicros) {
     ClusterDirectory directory = getCluster().getDirectory();
     return new MachineMonitor(
-        originMicros, directory.getConfig().local() ? directory.getPath() : null);
+        originMicros,
+        directory.getConfig().local() ? directory.getPath() : null,
+        database::listRouteThreads);
   }
 
   GeneratorReport createReport(

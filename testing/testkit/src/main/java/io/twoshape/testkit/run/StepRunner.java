@@ -90,7 +90,7 @@ final class StepRunner {
 
   void runSteps() {
     try (TaskGroup monitors = new TaskGroup();
- stalls) {
+        stalls) {
       // The control leader reads every shard's report for each summary.
       monitors.startRepeating(
           Duration.ofMillis(Math.max(STATUS_INTERVAL_MILLIS_MIN, context.workload().shardCount())),

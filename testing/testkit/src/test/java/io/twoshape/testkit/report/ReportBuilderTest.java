@@ -10,8 +10,10 @@ import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Verdict;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.server.Json;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LatencySummary;
@@ -59,6 +61,16 @@ class ReportBuilderTest {
     recordWrite(measurements, 24.05, 60);
 
     assertThat(buildReport("").worstWritePauseMs()).isEqualTo(300);
+  }
+
+  @Test
+  void backlogIsTheAgeOfTheOldestRequestThatIsUnansweredAtTheSeal() {
+    recordWrite(measurements, 20, 1000);
+    recordWrite(measurements, 22, 900);
+    measurements.slowestReads().recordLatency(21_800_000, 400_000);
+    recordWrite(measurements, 22.07, 5000);
+
+    assertThat(buildReport("").switches().getFirst().sealBacklogsMs()).containsExactly(250.0);
   }
 
   @Test
@@ -226,8 +238,12 @@ class ReportBuilderTest {
     measurements.getSlowestWrites(0).recordLatency(24_050_000, 40_000);
     measurements.getSlowestWrites(2).recordLatency(24_050_000, 50_000);
     measurements.getSlowestWrites(4).recordLatency(30_000_000, 5_000);
-    followerMachine.samples().add(new MachineSeries.Sample(new Interval(23, 24), 1, 0, 0));
-    followerMachine.samples().add(new MachineSeries.Sample(new Interval(24, 25), 73, 0, 0));
+    followerMachine
+        .samples()
+        .add(new MachineSeries.Sample(new Interval(23, 24), 1, 0, 0, Map.of()));
+    followerMachine
+        .samples()
+        .add(new MachineSeries.Sample(new Interval(24, 25), 73, 0, 0, Map.of()));
 
     BenchReport report = mergeWith(follower);
 
@@ -325,7 +341,11 @@ class ReportBuilderTest {
                         new Interval(start - 0.6, start)))
             .toList(),
         Stream.of(31, 32, 33).map(start -> new Interval(start, start + 0.1)).toList(),
-        List.of(),
+        List.of(
+            new HistoryEntry(
+                22_050, "", "seal", new EpochSummary(6, Phase.READ_FLIP, Site.A, true), null),
+            new HistoryEntry(
+                22_090, "", "open", new EpochSummary(7, Phase.SITE_CUTOVER, Site.B, false), null)),
         List.of(),
         List.of(),
         List.of(),

@@ -47,7 +47,13 @@ class ScenarioFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"dovetail-local", "postgres-local", "postgres-64-shards", "postgres-64-shards-stalls", "postgres-dovetail"})
+  @CsvSource({
+    "dovetail-local",
+    "postgres-local",
+    "postgres-64-shards",
+    "postgres-64-shards-stalls",
+    "postgres-dovetail"
+  })
   void mainJobHas21Cutovers(String name) {
     assertThat(ScenarioFile.load(SCENARIOS.resolve(name + ".yaml")).steps())
         .extracting(ScenarioStep::action)

@@ -14,7 +14,12 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.server.Posix;
+import io.twoshape.server.disk.UncheckedIo;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** The link between the sites, as TCP proxies that share its conditions. It is thread-safe. */
@@ -29,6 +34,17 @@ final class DelayedLink implements AutoCloseable {
           Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD),
           new DefaultThreadFactory("link", true),
           Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+  private final List<Path> threadDirectories = new CopyOnWriteArrayList<>();
+
+  DelayedLink() {
+    threads.forEach(thread -> thread.execute(this::registerCurrentThread));
+  }
+
+  /** Returns the {@code /proc} directories of the proxies' threads; none except on Linux. */
+  List<Path> listThreads() {
+    return List.copyOf(threadDirectories);
+  }
 
   void setConditions(LinkConditions conditions) {
     state.setConditions(conditions);
@@ -58,6 +74,12 @@ final class DelayedLink implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void registerCurrentThread() {
+    if (Posix.LINUX) {
+      threadDirectories.add(UncheckedIo.call(Path.of("/proc/thread-self")::toRealPath));
+    }
   }
 
   private void connectServer(Channel client, InetSocketAddress server, boolean capsBandwidth) {

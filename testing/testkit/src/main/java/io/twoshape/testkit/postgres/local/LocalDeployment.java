@@ -1,5 +1,7 @@
 package io.twoshape.testkit.postgres.local;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.PostgresProvider;
@@ -191,6 +193,16 @@ public final class LocalDeployment implements AutoCloseable {
     @Override
     public List<ManagedProcess> listProcesses() {
       return Stream.concat(streamServers(), route.listProcesses().stream()).toList();
+    }
+
+    @Override
+    public Multimap<String, Path> listRouteThreads() {
+      Multimap<String, Path> threads = ArrayListMultimap.create();
+      threads.putAll("link", link.listThreads());
+      route.listPgbouncers().stream()
+          .flatMap(pgbouncer -> pgbouncer.findProcess().stream())
+          .forEach(process -> threads.put("pgbouncer", Path.of("/proc/" + process.pid())));
+      return threads;
     }
 
     @Override

@@ -69,7 +69,10 @@ record LocalPgbouncer(Site site, Path directory, int port) {
         "[pgbouncer]\n%s\n[databases]\n%%include %s\n"
             .formatted(Joiner.on('\n').withKeyValueSeparator(" = ").join(settings), getPoolFile()));
     return new RouteProcess(
-        getName(), files.buildCommand("pgbouncer", "pgbouncer.ini"), directory.resolve("log"), "process up");
+        getName(),
+        files.buildCommand("pgbouncer", "pgbouncer.ini"),
+        directory.resolve("log"),
+        "process up");
   }
 
   private boolean hasSocket() {

@@ -122,7 +122,12 @@ final class PgbouncerRoute implements LocalRoute {
     router.command().addAll(options);
     router.environment().putAll(credentials.createEnvironment(pgbouncer.site()));
     // A router prints nothing when it is ready, so the run waits for its pools instead.
-    routers.add(new RouteProcess(pgbouncer.getName() + "-router", router, pgbouncer.directory().resolve("router.log"), ""));
+    routers.add(
+        new RouteProcess(
+            pgbouncer.getName() + "-router",
+            router,
+            pgbouncer.directory().resolve("router.log"),
+            ""));
   }
 
   @Override
@@ -175,6 +180,11 @@ final class PgbouncerRoute implements LocalRoute {
   @Override
   public List<ManagedProcess> listProcesses() {
     return Stream.concat(routers.stream(), pgbouncers.stream()).toList();
+  }
+
+  @Override
+  public List<ManagedProcess> listPgbouncers() {
+    return List.copyOf(pgbouncers);
   }
 
   @Override
