@@ -123,8 +123,9 @@ final class PostgresRunningClusterIT {
     try (SqlSession owner = source.connect(database, "twoshape")) {
       owner.execute(FAULTY_TABLES);
     }
-    // A paused migration never reaches dual-shape.
-    Path scenario = writeScenario(100, "1s", "wait: 5s, command: pause, advance: dual-shape");
+    // A paused migration never copies. A command that needs the copy would suspend the pause.
+    Path scenario =
+        writeScenario(100, "1s", "wait: 5s, command: pause, advance: expand, await: copy");
 
     runBench(scenario + " --report " + directory + "/report.json").assertExitStatus(1);
 

@@ -154,15 +154,19 @@ public final class OperatorClient {
       CommandRequest request, long startNanos, Consumer<CommandResult.Waiting> onProgress) {
     CommandResult result = pollResult(request, startNanos, onProgress);
     if (result instanceof CommandResult.Waiting && request.command() instanceof Command.Goal) {
-      // The leader enforces the timeout by its wall clock, which may have been set back.
+      // The leader may be stalled, or its wall clock may have been set back.
       CommandRequest cancellation =
           createRequest(
               new Command.Cancel(request.id()),
               CommandRequest.ANY_EPOCH,
               Duration.ZERO,
               leaderTimeout);
-      pollResult(cancellation, System.nanoTime(), _ -> {});
+      CommandResult cancellationResult = pollResult(cancellation, System.nanoTime(), _ -> {});
       result = pollResult(request, startNanos, onProgress);
+      if (cancellationResult instanceof CommandResult.Done
+          && result instanceof CommandResult.Refused refused) {
+        return new CommandResult.Refused("timed out, and was " + refused.reason(), false);
+      }
     }
     if (result instanceof CommandResult.Waiting waiting) {
       throw new ClusterException(
