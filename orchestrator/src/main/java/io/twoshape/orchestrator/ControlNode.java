@@ -35,6 +35,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica of the control log, which runs the orchestrator while it leads. Use it on the event
@@ -47,6 +49,7 @@ public final class ControlNode {
   /** The Raft group that decides a delegated seal. */
   public static final int DECIDER_GROUP_ID = GROUP_ID + 1;
 
+  private static final Logger LOG = LoggerFactory.getLogger(ControlNode.class);
   private static final Duration OBSOLETE_CHECK_INTERVAL = Duration.ofMillis(500);
 
   /**
@@ -448,6 +451,7 @@ public final class ControlNode {
 
     @Override
     public void onLeadershipGained(long term) {
+      LOG.info("this node leads the control log in term {}", term);
       orchestrator =
           new Orchestrator(
               new LeaderContext(
@@ -465,6 +469,7 @@ public final class ControlNode {
 
     @Override
     public void onLeadershipLost() {
+      LOG.info("this node no longer leads the control log, whose term is {}", group.getTerm());
       Objects.requireNonNull(orchestrator).endTerm();
       orchestrator = null;
     }

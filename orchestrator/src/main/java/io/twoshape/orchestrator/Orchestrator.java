@@ -60,14 +60,12 @@ final class Orchestrator {
 
   private EventLoop.Timer tickTimer = () -> {};
   private int outstandingProposalCount;
-  private long voterMoveNanos;
   private long nextMembershipNanos;
   private boolean delegated;
 
   Orchestrator(LeaderContext context, List<Table> initialTables) {
     this.context = context;
     this.initialTables = initialTables;
-    voterMoveNanos = context.loop().nanoTime();
     epochs = new EpochTracker(context);
     work = new WorkScheduler(context);
     voters = new ControlVoters(context.state(), context.group());
@@ -221,8 +219,6 @@ final class Orchestrator {
     mirrorGate.updateMirroring(goals::evaluateNextStep);
     work.setAwaited(goals.isAwaitingPausedWork());
     if (context.getEpoch().sealed()) {
-      voterMoveNanos =
-          context.loop().nanoTime() + context.shards().getClientRecoveryTime().toNanos();
       // Commands wait for the decision, so nothing can delay or reinterpret it.
       seals.handOverIfDrained();
     } else if (outstandingProposalCount == 0) {
@@ -279,7 +275,7 @@ final class Orchestrator {
 
   private void moveVotersOutsidePause() {
     if (!isOpeningSite()) {
-      if (context.loop().nanoTime() - voterMoveNanos >= 0) {
+      if (!context.shards().areClientsRecovering()) {
         voters.moveVoters();
       }
       quorums.probeNodesIfDue();

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One control node's driver for a {@link ScriptedStore}. */
 final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
-  Duration clientRecoveryTime = Duration.ZERO;
+  boolean areClientsRecovering;
 
   private final ScriptedStore store;
   private final SimWorld world;
@@ -104,8 +104,8 @@ final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
   }
 
   @Override
-  public Duration getClientRecoveryTime() {
-    return clientRecoveryTime;
+  public boolean areClientsRecovering() {
+    return areClientsRecovering;
   }
 
   @Override

@@ -42,11 +42,12 @@ class VoterMoveFaultTest {
   void votersMoveAfterTheClientsHaveReturnedAndBeforeTheCommandEnds() {
     ControlCluster cluster = startAtReadFlip();
     ControlCluster.Member leader = cluster.getLeader();
-    leader.driver.clientRecoveryTime = Duration.ofSeconds(2);
+    leader.driver.areClientsRecovering = true;
     CommandRequest request = cluster.startCommand(CUTOVER.withDecisionSite(DecisionSite.SOURCE));
     cluster.waitUntil(() -> leader.node.getEpoch().primarySite() == Site.B);
     cluster.runForSeconds(1);
     assertThat(leader.node.getGroupStatus().membership().voters()).containsExactly(1, 2, 3);
+    leader.driver.areClientsRecovering = false;
     cluster.assertDone(request);
     assertThat(cluster.getLeader().node.getGroupStatus().membership().voters())
         .containsExactly(4, 5, 6);

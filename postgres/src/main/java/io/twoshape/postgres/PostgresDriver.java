@@ -1,6 +1,5 @@
 package io.twoshape.postgres;
 
-import com.google.common.collect.Comparators;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.ControlPeers;
@@ -30,6 +29,7 @@ import io.twoshape.postgres.controller.ShardGates;
 import io.twoshape.postgres.controller.ShardReport;
 import io.twoshape.postgres.controller.UsageTotals;
 import io.twoshape.postgres.term.GateRequest;
+import io.twoshape.postgres.term.InstallerPriority;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.postgres.worker.ShardWork;
@@ -54,9 +54,6 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   /** A waiting command polls every 100 ms. */
   private static final Duration GATE_REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final Duration RECOVERY_TIME_PER_SHARD = Duration.ofMillis(50);
-  private static final Duration RECOVERY_TIME_MAX = Duration.ofMillis(1500);
-
   private static final int PROBLEM_COUNT_MAX = 100;
 
   private record WaitingStep(Transition transition, long epoch, boolean force) {}
@@ -72,6 +69,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   private @Nullable WaitingStep waitingStep;
   private long gatePollNanos;
   private UsageTotals usage;
+  private InstallerPriority priority;
   private Consumer<ShardStatus> onStatus = _ -> {};
   private Set<Site> refreshedSites = Set.of();
   private @Nullable Runnable onRefreshed;
@@ -84,6 +82,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
     this.shards = shards;
     workers = new Workers(loop, shards);
     usage = new UsageTotals(shards.size());
+    priority = new InstallerPriority(shards.size(), orders.epoch(), loop.nanoTime());
     loop.scheduleRepeating(STATUS_INTERVAL, this::onTick);
   }
 
@@ -96,6 +95,8 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   public void startTerm(long term, Consumer<ShardStatus> onStatus) {
     this.onStatus = onStatus;
     usage = new UsageTotals(shards.size());
+    priority = new InstallerPriority(shards.size(), orders.epoch(), loop.nanoTime());
+    orders = orders.withInstallersOnly(true);
     IntFunction<ShardWork> work =
         workers.startTerm(
             term,
@@ -130,7 +131,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
 
   @Override
   public void installEpoch(Epoch epoch) {
-    publishOrders(new Orders(epoch, orders.work(), orders.refreshId(), orders.gateRequest()));
+    publishOrders(applyPriority(orders.withEpoch(epoch)));
     collectReports();
   }
 
@@ -142,18 +143,14 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
         .findFirst();
   }
 
-  /** The shards of one host start their backends on the same cores. */
   @Override
-  public Duration getClientRecoveryTime() {
-    return Comparators.min(
-        RECOVERY_TIME_MAX,
-        RECOVERY_TIME_PER_SHARD.multipliedBy(
-            shards.stream().mapToInt(Shard::hostIndex).max().orElse(0)));
+  public boolean areClientsRecovering() {
+    return priority.isActiveForSeal();
   }
 
   @Override
   public void assignWork(WorkOrder order) {
-    publishOrders(new Orders(orders.epoch(), order, orders.refreshId(), orders.gateRequest()));
+    publishOrders(orders.withWork(order));
   }
 
   @Override
@@ -165,8 +162,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   public void refreshStatuses(Set<Site> sites, Runnable onRefreshed) {
     refreshedSites = sites;
     this.onRefreshed = onRefreshed;
-    publishOrders(
-        new Orders(orders.epoch(), orders.work(), orders.refreshId() + 1, orders.gateRequest()));
+    publishOrders(orders.withRefreshId(orders.refreshId() + 1));
   }
 
   @Override
@@ -319,8 +315,19 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   private void requestGates(GateRequest.Kind kind) {
     long id = orders.gateRequest().id() + (kind == GateRequest.Kind.NONE ? 0 : 1);
     GateRequest request = new GateRequest(id, kind, waitingStep != null && waitingStep.force());
-    publishOrders(new Orders(orders.epoch(), orders.work(), orders.refreshId(), request));
+    publishOrders(orders.withGateRequest(request));
     collectReports();
+  }
+
+  private Orders applyPriority(Orders next) {
+    Epoch epoch = next.epoch();
+    long installedCount =
+        reports.stream()
+            .flatMap(report -> report.findInstallation(epoch.primarySite()).stream())
+            .filter(installation -> installation.epoch() == epoch.number())
+            .count();
+    priority.updateState(epoch, Math.toIntExact(installedCount), loop.nanoTime());
+    return next.withInstallersOnly(priority.isActive());
   }
 
   private void publishOrders(Orders newOrders) {
@@ -341,6 +348,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
       requestGates(GateRequest.Kind.NONE);
     }
     shards.forEach(this::deliverStatuses);
+    publishOrders(applyPriority(orders));
   }
 
   private void deliverStatuses(Shard shard) {

@@ -60,11 +60,11 @@ public interface ShardDriver {
   }
 
   /**
-   * Returns for how long after a decision the databases are busy with their clients' return. A new
-   * term would lengthen the write pause in that time.
+   * Returns whether the databases are still busy with their clients' return after a seal. A new
+   * term would then lengthen the write pause.
    */
-  default Duration getClientRecoveryTime() {
-    return Duration.ZERO;
+  default boolean areClientsRecovering() {
+    return false;
   }
 
   /** Sets the backfill, purge and verification that primary shards run. */

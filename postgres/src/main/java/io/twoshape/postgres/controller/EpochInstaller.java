@@ -1,5 +1,6 @@
 package io.twoshape.postgres.controller;
 
+import com.google.common.collect.Comparators;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
@@ -29,6 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EpochInstaller extends Reconciler {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** A poll takes several round trips, for which the decision would have to wait. */
+  private static final Duration CUTOVER_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** A write pause cannot afford the usual delay. This one is multiplied by the failure count. */
+  private static final Duration CUTOVER_RETRY_DELAY = Duration.ofMillis(20);
+
   private static final Duration FENCED_POLL_INTERVAL = Duration.ofSeconds(3);
   private static final Duration REPORT_AGE_MAX = Duration.ofSeconds(3);
 
@@ -137,6 +145,14 @@ public final class EpochInstaller extends Reconciler {
   }
 
   @Override
+  protected Duration computeRetryDelay(int failureCount) {
+    Orders orders = term.orders().get();
+    return orders.installersOnly() && findSealRefusal(orders.epoch()).isEmpty()
+        ? Comparators.min(RETRY_DELAY, CUTOVER_RETRY_DELAY.multipliedBy(failureCount))
+        : RETRY_DELAY;
+  }
+
+  @Override
   protected Duration runStep(Orders orders) {
     Epoch epoch = orders.epoch();
     boolean primary = epoch.primarySite() == site;
@@ -192,7 +208,7 @@ public final class EpochInstaller extends Reconciler {
     }
     installed = epoch;
     publishReport(orders, startNanos);
-    return POLL_INTERVAL;
+    return inCutover ? CUTOVER_POLL_INTERVAL : POLL_INTERVAL;
   }
 
   /** Runs once for each cutover command, and again for its preflight, which waits for it. */

@@ -123,7 +123,8 @@ public final class ShardController {
                 isCutoverReady()));
     scheduler.addPoll(
         new StreamAuditor(term),
-        () -> List.of(getEpoch().replicating(), versions.streamVersion(), isAuditPending()));
+        () -> List.of(getEpoch().replicating(), versions.streamVersion(), isAuditPending()),
+        () -> getEpoch().sealed() && isAuditPending());
     scheduler.addPoll(
         routeMonitor, () -> List.of(getEpoch().number(), routeMonitor.trackRequest(orders)));
     scheduler.addInspection(consumerFollower, () -> List.of(getDatabaseInputs(), isStreaming()));
@@ -308,7 +309,7 @@ public final class ShardController {
   private WorkAssignment createAssignment() {
     Orders work = getWorkOrders();
     return new WorkAssignment(
-        new Orders(work.epoch(), work.work(), 0),
+        new Orders(work.epoch(), work.work(), 0).withInstallersOnly(work.installersOnly()),
         isStreaming(),
         versions.databaseVersion(),
         cutoverMonitor.getComparisonRequestId());
@@ -345,7 +346,7 @@ public final class ShardController {
     return getSteps(current.epoch().primarySite())
         .installer()
         .findPendingEpoch()
-        .map(pending -> pending.rewindOrders(current))
+        .map(pending -> pending.rewindOrders(current).withInstallersOnly(current.installersOnly()))
         .orElse(current);
   }
 

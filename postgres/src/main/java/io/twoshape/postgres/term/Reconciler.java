@@ -61,6 +61,7 @@ public abstract class Reconciler {
   private volatile boolean stopped;
   private volatile Site lastSite = Site.A;
   private volatile String problem = "";
+  private int failureCount;
 
   protected Reconciler(ShardTerm term, Duration statementTimeout) {
     this.term = term;
@@ -119,6 +120,11 @@ public abstract class Reconciler {
 
   /** Is called when a step has failed with {@code error}. */
   protected void onFailure(DatabaseException error) {}
+
+  /** Returns the delay after {@code failureCount} steps have failed in succession. */
+  protected Duration computeRetryDelay(int failureCount) {
+    return RETRY_DELAY;
+  }
 
   protected final SqlSession getSession(Site site) {
     return getSession(site, 0);
@@ -214,6 +220,7 @@ public abstract class Reconciler {
     try {
       Duration delay = stopped ? IDLE_DELAY : runStep(term.orders().get());
       problem = "";
+      failureCount = 0;
       return delay;
     } catch (InterruptedException e) {
       return RETRY_DELAY;
@@ -267,6 +274,6 @@ public abstract class Reconciler {
     if (error != null) {
       onFailure(error);
     }
-    return RETRY_DELAY;
+    return computeRetryDelay(++failureCount);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class StepScheduler {
     final Supplier<?> inputs;
     final Kind kind;
     final int breakFactor;
+    BooleanSupplier isNeededBySeal = () -> false;
     @Nullable Object lastInputs;
     long startNanos = System.nanoTime();
     volatile long dueNanos = System.nanoTime();
@@ -96,7 +98,7 @@ public final class StepScheduler {
     this.term = term;
     this.onWakeUp = onWakeUp;
     delays =
-        new StartDelays(term.shard().hostIndex(), term.orders().get().epoch(), System.nanoTime());
+        new StartDelays(term.shard().hostIndex(), term.orders().get(), System.nanoTime());
     pollPools = createPools(POLL_LEASE_TIME);
     inspectionPools = createPools(Duration.ZERO);
     jobPools = createPools(INSPECTION_LEASE_TIME);
@@ -111,7 +113,13 @@ public final class StepScheduler {
     entries.add(new Entry(reconciler, inputs, Kind.POLL, BREAK_FACTOR));
   }
 
-  /** As {@link #addPoll}, for a reconciler that keeps its own sessions. */
+  /** As above, but {@link Orders#installersOnly} does not hold it while {@code isNeededBySeal}. */
+  public void addPoll(Reconciler reconciler, Supplier<?> inputs, BooleanSupplier isNeededBySeal) {
+    addPoll(reconciler, inputs);
+    entries.getLast().isNeededBySeal = isNeededBySeal;
+  }
+
+  /** As {@link #addPoll}, for a reconciler that keeps its own sessions, and is never held. */
   public void addDedicatedPoll(Reconciler reconciler, Supplier<?> inputs) {
     entries.add(new Entry(reconciler, inputs, Kind.DEDICATED_POLL, 0));
   }
@@ -188,11 +196,16 @@ public final class StepScheduler {
   private long startDueSteps() {
     long nowNanos = System.nanoTime();
     Orders orders = term.orders().get();
-    delays.followEpoch(orders.epoch(), nowNanos);
+    delays.followOrders(orders, nowNanos);
     long sleepNanos = SLEEP_TIME_MAX.toNanos();
     Map<Entry, Object> dueInspections = new LinkedHashMap<>();
     for (Entry entry : entries) {
       if (entry.running) {
+        continue;
+      }
+      long delayNanos = computeStartDelayNanos(entry, nowNanos);
+      if (delayNanos > 0) {
+        sleepNanos = Math.min(sleepNanos, delayNanos);
         continue;
       }
       Object inputs = entry.inputs.get();
@@ -216,10 +229,14 @@ public final class StepScheduler {
       boolean isAwaited = entry.reconciler.isAwaited(orders);
       remainingNanos = Math.min(remainingNanos, isAwaited ? 0 : entry.breakEndNanos - nowNanos);
     }
+    return remainingNanos;
+  }
+
+  private long computeStartDelayNanos(Entry entry, long nowNanos) {
     return switch (entry.kind) {
-      case DEDICATED_POLL -> remainingNanos;
-      case POLL -> Math.max(remainingNanos, delays.getPollStartNanos() - nowNanos);
-      case INSPECTION, JOB -> Math.max(remainingNanos, delays.getWorkStartNanos() - nowNanos);
+      case DEDICATED_POLL -> 0;
+      case POLL -> entry.isNeededBySeal.getAsBoolean() ? 0 : delays.computePollDelayNanos(nowNanos);
+      case INSPECTION, JOB -> delays.computeWorkDelayNanos(nowNanos);
     };
   }
 

@@ -3,6 +3,7 @@ package io.twoshape.postgres.term;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.sql.DatabaseUrl;
@@ -18,21 +19,26 @@ final class StartDelaysTest {
   private static final Epoch HANDOVER = createEpoch(7, 7, false);
 
   @Test
-  void onlyShardOfAHostWaitsOnlyAfterASeal() {
-    StartDelays delays = new StartDelays(0, OPEN, 0);
-    delays.followEpoch(SEAL, 100);
-    assertThat(delays.getPollStartNanos()).isZero();
-    assertThat(delays.getWorkStartNanos()).isZero();
-    delays.followEpoch(HANDOVER, 200);
-    assertThat(delays.getPollStartNanos()).isGreaterThan(200);
-    assertThat(delays.getWorkStartNanos()).isGreaterThan(delays.getPollStartNanos());
+  void onlyShardOfAHostWaitsOnlyFromASealUntilItsRelease() {
+    StartDelays delays = new StartDelays(0, createOrders(OPEN, false), 0);
+    assertThat(delays.computePollDelayNanos(0)).isZero();
+    assertThat(delays.computeWorkDelayNanos(0)).isZero();
+    for (Epoch epoch : List.of(SEAL, HANDOVER)) {
+      delays.followOrders(createOrders(epoch, true), 100);
+      assertThat(delays.computePollDelayNanos(100)).isEqualTo(Long.MAX_VALUE);
+      assertThat(delays.computeWorkDelayNanos(100)).isEqualTo(Long.MAX_VALUE);
+    }
+    delays.followOrders(createOrders(HANDOVER, false), 200);
+    assertThat(delays.computePollDelayNanos(200)).isZero();
+    assertThat(delays.computeWorkDelayNanos(200)).isBetween(1L, Duration.ofSeconds(1).toNanos());
   }
 
   @Test
-  void termAfterAHandoverWaitsAndItsPollsKeepTheQuietPeriod() {
+  void releasedPollsKeepTheQuietPeriod() {
     for (int hostIndex = 0; hostIndex < 4096; hostIndex++) {
-      assertThat(new StartDelays(hostIndex, HANDOVER, 0).getPollStartNanos())
-          .isBetween(1L, Duration.ofMillis(1500).toNanos());
+      StartDelays delays = new StartDelays(hostIndex, createOrders(SEAL, true), 0);
+      delays.followOrders(createOrders(HANDOVER, false), 0);
+      assertThat(delays.computePollDelayNanos(0)).isBetween(0L, Duration.ofSeconds(1).toNanos());
     }
   }
 
@@ -44,11 +50,15 @@ final class StartDelaysTest {
       shards.add(Shard.createNext("test", shards, Map.of(Site.A, url)));
     }
     assertThat(shards)
-        .map(shard -> new StartDelays(shard.hostIndex(), OPEN, 0).getWorkStartNanos() > 0)
+        .map(shard -> new StartDelays(shard.hostIndex(), createOrders(OPEN, false), 0).computeWorkDelayNanos(0) > 0)
         .containsExactly(false, false, true);
   }
 
-  private static Epoch createEpoch(long number, long primarySince, boolean sealed) {
+  private static Orders createOrders(Epoch epoch, boolean installersOnly) {
+    return new Orders(epoch, WorkOrder.NONE, 0).withInstallersOnly(installersOnly);
+  }
+
+  static Epoch createEpoch(long number, long primarySince, boolean sealed) {
     return new Epoch(
         number, Phase.READ_FLIP, Site.A, primarySince, sealed, true, Phase.READ_FLIP, List.of());
   }
