@@ -50,6 +50,9 @@ public final class AccessMonitor {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
 
+  /** The confirmations' logins would slow the leader that is elected in a write pause. */
+  private static final Duration CONFIRMATION_DELAY_AFTER_SEAL = Duration.ofSeconds(3);
+
   /** The time without progress. It is longer than in a fault-free step of a cutover. */
   private static final Duration FIRST_ROUND_DELAY = Duration.ofMillis(300);
 
@@ -75,6 +78,8 @@ public final class AccessMonitor {
   private final DatabaseProbe probe;
 
   private long nextConfirmationNanos;
+  private long sealRecoveryEndNanos;
+  private boolean isSealed;
   private long nextOfferNanos;
   private long nextRoundNanos;
   private Duration roundTimeout = Duration.ZERO;
@@ -96,6 +101,8 @@ public final class AccessMonitor {
     this.statuses = statuses;
     this.probe = probe;
     nextConfirmationNanos = computeDeadline(CONFIRMATION_INTERVAL);
+    sealRecoveryEndNanos = loop.nanoTime();
+    isSealed = control.getEpoch().sealed();
     nextOfferNanos = loop.nanoTime();
     resetRounds();
   }
@@ -121,10 +128,14 @@ public final class AccessMonitor {
   }
 
   private void onTick() {
+    if (isSealed != control.getEpoch().sealed()) {
+      isSealed = !isSealed;
+      sealRecoveryEndNanos = computeDeadline(CONFIRMATION_DELAY_AFTER_SEAL);
+    }
     if (control.getLeaderId() != NodeInfo.NO_NODE) {
       // An ordinary election ends before this deadline.
       nextConfirmationNanos = computeDeadline(CONFIRMATION_INTERVAL);
-    } else if (isDue(nextConfirmationNanos)) {
+    } else if (isDue(nextConfirmationNanos) && isDue(sealRecoveryEndNanos)) {
       nextConfirmationNanos = computeDeadline(CONFIRMATION_INTERVAL);
       streamShards().forEach(shard -> probe.confirmPrimary(shard, control.getEpoch()));
     }
@@ -143,6 +154,13 @@ public final class AccessMonitor {
               : unresponsive);
     }
     lastProgress = progress;
+  }
+
+  /** A database that has answered the driver since its probe began was only slow. */
+  private List<Database> listStillUnresponsive(List<Database> failed) {
+    return control.getLeaderId() == nodeId
+        ? failed.stream().filter(this::isUnresponsive).toList()
+        : List.of();
   }
 
   private boolean isUnresponsive(Database database) {
@@ -178,7 +196,8 @@ public final class AccessMonitor {
     probe.findUnreachable(
         unresponsive,
         timeout,
-        failed -> {
+        result -> {
+          List<Database> failed = listStillUnresponsive(result);
           if (roundId == startedId && !failed.isEmpty()) {
             unreachable = failed;
             ProbeMessage request = new ProbeMessage.Request(roundId, failed, timeout.toMillis());
@@ -220,7 +239,8 @@ public final class AccessMonitor {
     probe.findUnreachable(
         unreachable,
         roundTimeout,
-        failed -> {
+        result -> {
+          List<Database> failed = listStillUnresponsive(result);
           GroupStatus status = control.getGroupStatus();
           if (status.leaderId() == nodeId
               && status.term() == term

@@ -145,6 +145,11 @@ public final class EpochInstaller extends Reconciler {
   }
 
   @Override
+  protected SqlSession createOwnSession(Site site, Duration timeout) {
+    return term.createPrioritySession(site, timeout);
+  }
+
+  @Override
   protected Duration computeRetryDelay(int failureCount) {
     Orders orders = term.orders().get();
     return orders.installersOnly() && findSealRefusal(orders.epoch()).isEmpty()

@@ -70,6 +70,7 @@ public final class SqlSession implements AutoCloseable {
   private Duration timeout;
   private Duration connectionTimeout;
   private boolean retriesConflicts;
+  private @Nullable LoginLimiter loginLimiter;
   private volatile @Nullable Stopwatch callStopwatch;
 
   /** A {@code timeout} of zero lets a statement take any time. */
@@ -143,6 +144,12 @@ public final class SqlSession implements AutoCloseable {
    */
   public SqlSession retryConflicts() {
     retriesConflicts = true;
+    return this;
+  }
+
+  /** Makes each login of this session wait for {@code limiter}. */
+  public SqlSession limitLogins(LoginLimiter limiter) {
+    loginLimiter = limiter;
     return this;
   }
 
@@ -416,7 +423,7 @@ public final class SqlSession implements AutoCloseable {
     callStopwatch = Stopwatch.createStarted();
     try {
       if (connection == null || connection.isClosed()) {
-        connection = openConnection();
+        connection = loginLimiter == null ? openConnection() : loginLimiter.callLogin(this::openConnection);
         connectionTimeout = initialTimeout;
       }
       if (!connectionTimeout.equals(timeout)) {

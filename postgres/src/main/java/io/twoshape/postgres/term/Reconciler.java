@@ -137,7 +137,11 @@ public abstract class Reconciler {
     lastSite = site;
     return sessions.computeIfAbsent(
         new SessionKey(site, workerIndex, SessionKind.OWN),
-        _ -> term.createSession(site, statementTimeout));
+        _ -> createOwnSession(site, statementTimeout));
+  }
+
+  protected SqlSession createOwnSession(Site site, Duration timeout) {
+    return term.createSession(site, timeout);
   }
 
   /**

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sessions that some steps share at one site. A new session costs the server as much as
  * hundreds of polls, so the steps use one in turn. The next step opens another only when a lease
- * has expired. An overloaded server thus gets one further session per lease time, and not one per
+ * has long expired. An overloaded server thus gets one further session per lease, and not one per
  * waiting step. It is thread-safe.
  */
 final class SessionPool {
@@ -32,6 +32,7 @@ final class SessionPool {
 
   private final Function<Duration, SqlSession> createSession;
   private final Duration leaseTime;
+  private final Duration growthDelay;
   private final Deque<IdleSession> idleSessions = new ConcurrentLinkedDeque<>();
 
   /** The first waiting step holds it. It guards {@link #lastLease}. */
@@ -39,8 +40,9 @@ final class SessionPool {
 
   private @Nullable Lease lastLease;
 
-  /** {@code createSession} takes the statement timeout. */
-  SessionPool(Function<Duration, SqlSession> createSession, Duration leaseTime) {
+  /** {@code createSession} takes the statement timeout. It is called once a lease has been expired for {@code growthDelay}, whereas an idle session is used at the expiry. */
+  SessionPool(Function<Duration, SqlSession> createSession, Duration leaseTime, Duration growthDelay) {
+    this.growthDelay = growthDelay;
     this.createSession = createSession;
     this.leaseTime = leaseTime;
   }
@@ -48,7 +50,10 @@ final class SessionPool {
   Lease acquireLease(Duration statementTimeout) {
     waitLock.lock();
     try {
-      awaitLastLease();
+      awaitLastLease(Duration.ZERO);
+      if (idleSessions.isEmpty()) {
+        awaitLastLease(growthDelay);
+      }
       IdleSession idle = idleSessions.pollFirst();
       SqlSession session = idle == null ? createSession.apply(statementTimeout) : idle.session();
       session.setTimeout(statementTimeout);
@@ -69,10 +74,10 @@ final class SessionPool {
     }
   }
 
-  private void awaitLastLease() {
+  private void awaitLastLease(Duration extension) {
     try {
       if (lastLease != null) {
-        long remainingNanos = lastLease.expiryNanos() - System.nanoTime();
+        long remainingNanos = lastLease.expiryNanos() + extension.toNanos() - System.nanoTime();
         var _ = lastLease.released().await(remainingNanos, TimeUnit.NANOSECONDS);
       }
     } catch (InterruptedException e) {

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.LoginLimiter;
 import io.twoshape.server.ClusterIds;
 import java.util.Collections;
 import java.util.List;
@@ -48,6 +49,10 @@ public record Shard(String clusterId, int index, Map<Site, DatabaseUrl> urls, in
       throw new DatabaseException("the topology names no database at site " + site);
     }
     return url;
+  }
+
+  public LoginLimiter getLoginLimiter(Site site) {
+    return LoginLimiter.getShared(clusterId, getUrl(site));
   }
 
   /** Returns how many of {@code shards} use this one's server at {@code site}. */

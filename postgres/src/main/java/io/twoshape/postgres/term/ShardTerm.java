@@ -24,6 +24,11 @@ public record ShardTerm(
    * jobs, because it may have taken the last free connection.
    */
   public SqlSession createSession(Site site, Duration timeout) {
+    return createPrioritySession(site, timeout).limitLogins(shard.getLoginLimiter(site));
+  }
+
+  /** As {@link #createSession}, but its logins wait for no others. */
+  public SqlSession createPrioritySession(Site site, Duration timeout) {
     return SqlSession.createWithScript(
         shard.getUrl(site),
         formatSessionPrefix() + term + (jobNumber == 0 ? "" : " job " + jobNumber),

@@ -31,6 +31,9 @@ public final class StepScheduler {
   /** A poll takes a few round trips. One that waits for a lock delays the others this long. */
   private static final Duration POLL_LEASE_TIME = Duration.ofMillis(300);
 
+  /** A server that only stalls must not get further logins. */
+  private static final Duration POLL_GROWTH_DELAY = Duration.ofMillis(900);
+
   /** The next inspection starts beside one that has run for this long. */
   private static final Duration INSPECTION_LEASE_TIME = Duration.ofMillis(1500);
 
@@ -99,9 +102,9 @@ public final class StepScheduler {
     this.onWakeUp = onWakeUp;
     delays =
         new StartDelays(term.shard().hostIndex(), term.orders().get(), System.nanoTime());
-    pollPools = createPools(POLL_LEASE_TIME);
-    inspectionPools = createPools(Duration.ZERO);
-    jobPools = createPools(INSPECTION_LEASE_TIME);
+    pollPools = createPools(POLL_LEASE_TIME, POLL_GROWTH_DELAY);
+    inspectionPools = createPools(Duration.ZERO, Duration.ZERO);
+    jobPools = createPools(INSPECTION_LEASE_TIME, Duration.ZERO);
   }
 
   /**
@@ -160,10 +163,10 @@ public final class StepScheduler {
     wakeUps.release();
   }
 
-  private Map<Site, SessionPool> createPools(Duration leaseTime) {
+  private Map<Site, SessionPool> createPools(Duration leaseTime, Duration growthDelay) {
     return Maps.toMap(
         List.of(Site.values()),
-        site -> new SessionPool(timeout -> term.createSession(site, timeout), leaseTime));
+        site -> new SessionPool(timeout -> term.createSession(site, timeout), leaseTime, growthDelay));
   }
 
   private void scheduleSteps() {

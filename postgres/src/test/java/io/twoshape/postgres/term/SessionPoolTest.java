@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No session here runs a statement, so none connects. */
 final class SessionPoolTest {
@@ -17,9 +19,10 @@ final class SessionPoolTest {
 
   private final List<SqlSession> sessions = new ArrayList<>();
 
-  @Test
-  void waitingStepsShareOneSessionHoweverLongTheQueueIs() throws InterruptedException {
-    SessionPool pool = createPool(Duration.ofMinutes(1));
+  @ParameterizedTest
+  @CsvSource({"PT1M, PT0S", "PT0S, PT1M"})
+  void waitingStepsShareOneSessionHoweverLongTheQueueIs(Duration leaseTime, Duration growthDelay) throws InterruptedException {
+    SessionPool pool = createPool(leaseTime, growthDelay);
     Callable<Boolean> step =
         () -> {
           SessionPool.Lease lease = pool.acquireLease(TIMEOUT);
@@ -33,7 +36,7 @@ final class SessionPoolTest {
 
   @Test
   void stuckStepCostsOneFurtherSession() {
-    SessionPool pool = createPool(Duration.ofMillis(10));
+    SessionPool pool = createPool(Duration.ofMillis(10), Duration.ZERO);
     SessionPool.Lease stuck = pool.acquireLease(TIMEOUT);
     for (int index = 0; index < 5; index++) {
       SessionPool.Lease lease = pool.acquireLease(TIMEOUT);
@@ -43,13 +46,13 @@ final class SessionPoolTest {
     assertThat(sessions).hasSize(2);
   }
 
-  private SessionPool createPool(Duration leaseTime) {
+  private SessionPool createPool(Duration leaseTime, Duration growthDelay) {
     DatabaseUrl url = DatabaseUrl.parse("postgresql://twoshape@127.0.0.1/unused");
     return new SessionPool(
         timeout -> {
           sessions.add(new SqlSession(url, "twoshape test", timeout));
           return sessions.getLast();
         },
-        leaseTime);
+        leaseTime, growthDelay);
   }
 }
