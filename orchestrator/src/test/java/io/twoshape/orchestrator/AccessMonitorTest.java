@@ -8,6 +8,8 @@ import io.twoshape.core.driver.DatabaseProbe.Database;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.access.AccessMonitor;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.DecisionSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +28,7 @@ final class AccessMonitorTest {
   private final Set<Database> probedDatabases = new HashSet<>();
   private final List<Database> busyDatabases = new ArrayList<>();
   private BiPredicate<Integer, Site> isRouteBroken = (_, _) -> false;
+  private int slowProbeNodeId;
   private int leaderId;
   private long term;
 
@@ -105,6 +108,32 @@ final class AccessMonitorTest {
   }
 
   @Test
+  void leaderStaysIfItsDatabasesAnswerItWhileItsProbesTimeOut() {
+    busyDatabases.add(new Database(Site.A, 0));
+    slowProbeNodeId = leaderId;
+    cluster.waitUntil(() -> !probingIds.isEmpty());
+    busyDatabases.set(0, new Database(Site.A, 1));
+    cluster.runForSeconds(1);
+    assertThat(probingIds).containsExactly(leaderId);
+    assertThat(getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void nodesWithoutALeaderDelayTheirConfirmationsAfterASeal() {
+    cluster.store.getShard(Site.B, 1).stallsAt = Epoch::sealed;
+    var _ =
+        cluster.startCommand(
+            new Command.Advance(Phase.SITE_CUTOVER, false).withDecisionSite(DecisionSite.SOURCE));
+    cluster.waitUntil(
+        () -> cluster.members.stream().allMatch(member -> member.node.getEpoch().sealed()));
+    cluster.members.subList(0, 2).forEach(member -> member.process.crash());
+    cluster.runForSeconds(2);
+    assertThat(confirmingIds).isEmpty();
+    cluster.runForSeconds(3);
+    assertThat(confirmingIds).containsExactlyInAnyOrder(3, 4, 5, 6);
+  }
+
+  @Test
   void transfersAreBoundedIfEveryLeaderLosesItsRoutes() {
     isRouteBroken = (nodeId, _) -> cluster.members.get(nodeId - 1).node.getLeaderId() == nodeId;
     cluster.runForSeconds(25);
@@ -140,7 +169,11 @@ final class AccessMonitorTest {
             probingIds.add(nodeId);
             probedDatabases.addAll(databases);
             List<Database> unreachable =
-                databases.stream().filter(each -> isRouteBroken.test(nodeId, each.site())).toList();
+                databases.stream()
+                    .filter(
+                        each ->
+                            nodeId == slowProbeNodeId || isRouteBroken.test(nodeId, each.site()))
+                    .toList();
             member
                 .process
                 .getLoop()

@@ -83,7 +83,16 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
     workers = new Workers(loop, shards);
     usage = new UsageTotals(shards.size());
     priority = new InstallerPriority(shards.size(), orders.epoch(), loop.nanoTime());
+    loadControllerClasses();
     loop.scheduleRepeating(STATUS_INTERVAL, this::onTick);
+  }
+
+  /** A first controller takes 0.2 s of CPU time, in which a new leader would send no heartbeat. */
+  private void loadControllerClasses() {
+    var _ =
+        new ShardController(
+                shards.getFirst(), 0, orders, drainTimeout, usage, ShardWork.NONE, () -> {})
+            .createReport();
   }
 
   @Override

@@ -46,6 +46,12 @@ public final class PostgresProvider implements DriverProvider {
   /** A seal waits for routers and open transactions, and then ends sessions at about 1 ms each. */
   private static final int DRAIN_TIMEOUT_MILLIS = 800;
 
+  /**
+   * A new term aborts a seal and replaces every session, which takes longer than a stall of this
+   * length. The closed connections of a leader that has died start an election at once.
+   */
+  private static final int ELECTION_TIMEOUT_MILLIS = 500;
+
   /** Returns the shards of {@code config}, or throws {@link ConfigurationException}. */
   public static List<Shard> listShards(ClusterConfig config) {
     if (!config.database().equals(NAME)) {
@@ -97,7 +103,9 @@ public final class PostgresProvider implements DriverProvider {
 
   @Override
   public NodeSettings getDefaultSettings() {
-    return NodeSettings.DEFAULT.withSetting("drain_timeout_ms", DRAIN_TIMEOUT_MILLIS);
+    return NodeSettings.DEFAULT
+        .withSetting("drain_timeout_ms", DRAIN_TIMEOUT_MILLIS)
+        .withSetting("election_timeout_ms", ELECTION_TIMEOUT_MILLIS);
   }
 
   @Override

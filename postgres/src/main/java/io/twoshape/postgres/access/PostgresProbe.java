@@ -90,9 +90,7 @@ public final class PostgresProbe implements DatabaseProbe {
   }
 
   private boolean isReachable(Database database, Duration timeout) {
-    try (SqlSession session =
-        new SqlSession(
-            getUrl(database), "twoshape probe", timeout)) {
+    try (SqlSession session = new SqlSession(getUrl(database), "twoshape probe", timeout)) {
       return session.queryBoolean("SELECT true");
     } catch (DatabaseException _) {
       return false;

@@ -45,8 +45,10 @@ public final class EpochInstaller extends Reconciler {
   /** The SQLSTATE of a seal that no retry can complete. */
   private static final String SEAL_REFUSED = "TS002";
 
-  /** A router may spend 250 ms of it waiting for open transactions. */
-  private static final long ROUTER_TIMEOUT_MILLIS_MIN = 400;
+  /**
+   * A router may spend 200 ms of it waiting for the other shards, and 250 ms for open transactions.
+   */
+  private static final long ROUTER_TIMEOUT_MILLIS_MIN = 600;
 
   /** The waits for both tiers must fit the session's timeout. */
   private static final long ROUTER_TIMEOUT_MILLIS_MAX = 2000;
@@ -67,6 +69,7 @@ public final class EpochInstaller extends Reconciler {
   private volatile Refusal refusal = new Refusal(0, "");
   private List<Long> preparedRequest = List.of();
   private long attemptedSealEpoch;
+  private volatile long lateSealEpoch;
   private boolean termStarted;
   private boolean retired;
 
@@ -107,6 +110,11 @@ public final class EpochInstaller extends Reconciler {
     return Optional.of(refusal)
         .filter(last -> last.epoch() == epoch.number() && epoch.sealed())
         .map(Refusal::reason);
+  }
+
+  /** Returns whether {@code epoch} is a seal that this standby has once failed to confirm. */
+  boolean isSealLate(Epoch epoch) {
+    return epoch.sealed() && lateSealEpoch == epoch.number();
   }
 
   /** Says that this detached database has returned after the other site's promotion. */
@@ -209,6 +217,10 @@ public final class EpochInstaller extends Reconciler {
             term.term(),
             epoch.number(),
             epoch.sealed())) {
+      if (epoch.sealed() && lateSealEpoch != epoch.number()) {
+        lateSealEpoch = epoch.number();
+        term.onChange().run();
+      }
       return epoch.sealed() ? Duration.ofMillis(1) : POLL_INTERVAL;
     }
     installed = epoch;

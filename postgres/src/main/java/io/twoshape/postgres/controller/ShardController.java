@@ -123,8 +123,13 @@ public final class ShardController {
                 isCutoverReady()));
     scheduler.addPoll(
         new StreamAuditor(term),
-        () -> List.of(getEpoch().replicating(), versions.streamVersion(), isAuditPending()),
-        () -> getEpoch().sealed() && isAuditPending());
+        () ->
+            List.of(
+                getEpoch().replicating(),
+                versions.streamVersion(),
+                isAuditPending(),
+                maySealAwaitAudit()),
+        this::maySealAwaitAudit);
     scheduler.addPoll(
         routeMonitor, () -> List.of(getEpoch().number(), routeMonitor.trackRequest(orders)));
     scheduler.addInspection(consumerFollower, () -> List.of(getDatabaseInputs(), isStreaming()));
@@ -370,6 +375,13 @@ public final class ShardController {
 
   private boolean isAuditPending() {
     return getSteps(getEpoch().primarySite()).heartbeat().measureLag(0).auditPending();
+  }
+
+  private boolean maySealAwaitAudit() {
+    Epoch epoch = getEpoch();
+    return epoch.sealed()
+        && (isAuditPending()
+            || sites.values().stream().anyMatch(site -> site.installer().isSealLate(epoch)));
   }
 
   private boolean isHeartbeatConfirmed(Site site) {

@@ -423,7 +423,8 @@ public final class SqlSession implements AutoCloseable {
     callStopwatch = Stopwatch.createStarted();
     try {
       if (connection == null || connection.isClosed()) {
-        connection = loginLimiter == null ? openConnection() : loginLimiter.callLogin(this::openConnection);
+        connection =
+            loginLimiter == null ? openConnection() : loginLimiter.callLogin(this::openConnection);
         connectionTimeout = initialTimeout;
       }
       if (!connectionTimeout.equals(timeout)) {

@@ -12,7 +12,8 @@ import java.util.List;
  * @param refreshId rises with each request for fresh statuses
  * @param installersOnly see {@link InstallerPriority}
  */
-public record Orders(Epoch epoch, WorkOrder work, long refreshId, GateRequest gateRequest, boolean installersOnly) {
+public record Orders(
+    Epoch epoch, WorkOrder work, long refreshId, GateRequest gateRequest, boolean installersOnly) {
   public Orders(Epoch epoch, WorkOrder work, long refreshId) {
     this(epoch, work, refreshId, GateRequest.NONE, false);
   }

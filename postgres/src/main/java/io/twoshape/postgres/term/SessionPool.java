@@ -40,8 +40,12 @@ final class SessionPool {
 
   private @Nullable Lease lastLease;
 
-  /** {@code createSession} takes the statement timeout. It is called once a lease has been expired for {@code growthDelay}, whereas an idle session is used at the expiry. */
-  SessionPool(Function<Duration, SqlSession> createSession, Duration leaseTime, Duration growthDelay) {
+  /**
+   * {@code createSession} takes the statement timeout. It is called once a lease has been expired
+   * for {@code growthDelay}, whereas an idle session is used at the expiry.
+   */
+  SessionPool(
+      Function<Duration, SqlSession> createSession, Duration leaseTime, Duration growthDelay) {
     this.growthDelay = growthDelay;
     this.createSession = createSession;
     this.leaseTime = leaseTime;

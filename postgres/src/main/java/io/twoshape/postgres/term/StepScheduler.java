@@ -100,8 +100,7 @@ public final class StepScheduler {
   public StepScheduler(ShardTerm term, Runnable onWakeUp) {
     this.term = term;
     this.onWakeUp = onWakeUp;
-    delays =
-        new StartDelays(term.shard().hostIndex(), term.orders().get(), System.nanoTime());
+    delays = new StartDelays(term.shard().hostIndex(), term.orders().get(), System.nanoTime());
     pollPools = createPools(POLL_LEASE_TIME, POLL_GROWTH_DELAY);
     inspectionPools = createPools(Duration.ZERO, Duration.ZERO);
     jobPools = createPools(INSPECTION_LEASE_TIME, Duration.ZERO);
@@ -166,7 +165,8 @@ public final class StepScheduler {
   private Map<Site, SessionPool> createPools(Duration leaseTime, Duration growthDelay) {
     return Maps.toMap(
         List.of(Site.values()),
-        site -> new SessionPool(timeout -> term.createSession(site, timeout), leaseTime, growthDelay));
+        site ->
+            new SessionPool(timeout -> term.createSession(site, timeout), leaseTime, growthDelay));
   }
 
   private void scheduleSteps() {

@@ -21,7 +21,8 @@ final class SessionPoolTest {
 
   @ParameterizedTest
   @CsvSource({"PT1M, PT0S", "PT0S, PT1M"})
-  void waitingStepsShareOneSessionHoweverLongTheQueueIs(Duration leaseTime, Duration growthDelay) throws InterruptedException {
+  void waitingStepsShareOneSessionHoweverLongTheQueueIs(Duration leaseTime, Duration growthDelay)
+      throws InterruptedException {
     SessionPool pool = createPool(leaseTime, growthDelay);
     Callable<Boolean> step =
         () -> {
@@ -53,6 +54,7 @@ final class SessionPoolTest {
           sessions.add(new SqlSession(url, "twoshape test", timeout));
           return sessions.getLast();
         },
-        leaseTime, growthDelay);
+        leaseTime,
+        growthDelay);
   }
 }

@@ -50,7 +50,11 @@ final class StartDelaysTest {
       shards.add(Shard.createNext("test", shards, Map.of(Site.A, url)));
     }
     assertThat(shards)
-        .map(shard -> new StartDelays(shard.hostIndex(), createOrders(OPEN, false), 0).computeWorkDelayNanos(0) > 0)
+        .map(
+            shard ->
+                new StartDelays(shard.hostIndex(), createOrders(OPEN, false), 0)
+                        .computeWorkDelayNanos(0)
+                    > 0)
         .containsExactly(false, false, true);
   }
 
