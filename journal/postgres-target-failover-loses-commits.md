@@ -10,4 +10,4 @@
 
 **Test.** `MoveFailoverIT.cutoverWaitsForAnAsynchronousReplicaAndTheStreamForASynchronousOne`.
 
-**Cost.** On such a server, each applied transaction waits for the replica.
+**Cost.** On such a server, each applied transaction waits for the replica. That [capped the stream](postgres-synchronous-replica-caps-stream.md).

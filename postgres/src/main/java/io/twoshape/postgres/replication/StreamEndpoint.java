@@ -138,7 +138,10 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
             + ")");
   }
 
-  /** Otherwise the other site's slot would advance past what a synchronous replica has. */
+  /**
+   * Otherwise the other site's slot would advance past what a synchronous replica has. See also
+   * twoshape.select_commit_mode().
+   */
   void matchSynchronousCommit() {
     session
         .queryTexts(

@@ -1,0 +1,125 @@
+package io.twoshape.postgres;
+
+import static io.twoshape.postgres.MoveFixture.NOTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A stream whose standby has a synchronous replica. */
+final class SynchronousReplicaIT {
+  /** A heartbeat's lag changes by the opposite of its shift, whatever the machine's speed. */
+  private static final String LATER = "-1 hour";
+
+  private static final String EARLIER = "1 hour";
+
+  @AutoClose private final TestServer serverB = TestServer.create();
+  private final DrivenShard shard = new DrivenShard(TestServer.getShared(Site.A), serverB);
+  private final MoveFixture move = new MoveFixture(shard);
+  private int noteCount;
+
+  SynchronousReplicaIT() throws Exception {}
+
+  @AfterEach
+  void closeShard() {
+    shard.close();
+  }
+
+  @Test
+  void workerWaitsOnlyAtHeartbeatsWhileItCatchesUp() throws Exception {
+    String port = Integer.toString(TestServer.findFreePort());
+    serverB.runProgram(
+        "pg_basebackup", "-D", "replica", "-U", "admin", "-NRC", "-S", "replica", "-c", "fast");
+    serverB.runProgram(
+        "pg_ctl", "start", "-D", "replica", "-l", "replica.log", "-o", "-F -p " + port);
+    try {
+      selectSynchronousReplica("walreceiver");
+      shard.createTables(NOTES);
+      shard.startMigration(
+          MoveFixture.PLAN.replace("{name", "{waive: [{check: unsynchronized-slots}], name"));
+      shard.advanceTo(Phase.READ_FLIP);
+      shard.waitUntil(
+          () ->
+              shard
+                  .queryAsAdmin(Site.B, "SELECT subsynccommit FROM pg_subscription")
+                  .equals(List.of("on")));
+      move.endTerm();
+      recordCommitModes();
+      resetWorkerState();
+
+      assertThat(sendHeartbeats(LATER, EARLIER)).as("one stall").containsExactly("on", "on");
+      assertThat(sendHeartbeats(LATER, LATER, LATER, LATER, EARLIER, EARLIER, LATER))
+          .as("a growing lag, and its decline")
+          .containsExactly("on", "on", "off", "off", "off", "off", "on");
+      assertThat(sendHeartbeats(LATER, LATER, EARLIER, LATER))
+          .as("a lag that grows again at once")
+          .containsExactly("on", "off", "off", "off");
+      resetWorkerState();
+      assertThat(
+              shard.queryAsAdmin(
+                  Site.B, "SELECT DISTINCT mode FROM commit_modes WHERE table_name = 'heartbeats'"))
+          .containsExactly("on");
+    } finally {
+      selectSynchronousReplica("");
+      serverB.runProgram("pg_ctl", "stop", "-D", "replica", "-m", "immediate");
+    }
+  }
+
+  private void selectSynchronousReplica(String name) throws Exception {
+    serverB.appendSettings("synchronous_standby_names = '" + name + "'");
+    move.runSql(Site.B, "admin", "SELECT pg_reload_conf()");
+  }
+
+  /** These triggers fire last, so they read the setting with which their transaction commits. */
+  private void recordCommitModes() {
+    move.runSql(
+        Site.B,
+        "admin",
+        """
+        CREATE TABLE commit_modes (table_name text, id text, mode text);
+        CREATE FUNCTION record_mode() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
+          INSERT INTO public.commit_modes VALUES (TG_TABLE_NAME, to_jsonb(NEW) ->> 'id', current_setting('synchronous_commit'));
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER zz AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION record_mode();
+        CREATE TRIGGER zz AFTER UPDATE ON twoshape.heartbeats FOR EACH ROW EXECUTE FUNCTION record_mode();
+        ALTER TABLE notes ENABLE REPLICA TRIGGER zz; ALTER TABLE twoshape.heartbeats ENABLE REPLICA TRIGGER zz
+        """);
+    move.runSql(
+        Site.A, "admin", "ALTER TABLE twoshape.heartbeats DISABLE TRIGGER carry_primary_state");
+  }
+
+  /** Sends more heartbeats than any earlier lag affects, and requires that the worker waits. */
+  private void resetWorkerState() {
+    move.runSql(
+        Site.A,
+        "admin",
+        """
+        DO $$ BEGIN FOR i IN 1..550 LOOP %s; %s; END LOOP; END $$
+        """
+            .formatted(formatHeartbeat(EARLIER), formatHeartbeat(LATER)));
+    assertThat(sendHeartbeats(EARLIER)).containsExactly("on");
+  }
+
+  private static String formatHeartbeat(String timeShift) {
+    return "UPDATE twoshape.heartbeats SET number = number + 1, write_time = coalesce(write_time, now()) + '%s' WHERE site = 'a'"
+        .formatted(timeShift);
+  }
+
+  /** Returns the mode in which the standby commits a row after each heartbeat. */
+  private List<String> sendHeartbeats(String... timeShifts) {
+    int firstId = noteCount + 1;
+    for (String shift : timeShifts) {
+      move.runSql(Site.A, "admin", formatHeartbeat(shift));
+      move.runSql(Site.A, "app", "INSERT INTO notes VALUES (" + ++noteCount + ")");
+    }
+    String query =
+        "SELECT mode FROM commit_modes WHERE id::int >= " + firstId + " ORDER BY id::int";
+    shard.waitUntil(() -> shard.queryAsAdmin(Site.B, query).size() == timeShifts.length);
+    return shard.queryAsAdmin(Site.B, query);
+  }
+}
