@@ -68,7 +68,10 @@ public final class FollowerUploader {
     if (upload != null) {
       sendReport(leaderId, upload.getProgress());
     } else if (!canStart()) {
-      sendReport(leaderId, UploadProgress.STARTED.withState(UploadProgress.State.FAILED));
+      // An offer reserves nothing, so another shard may have taken the permit.
+      services
+          .channel()
+          .send(leaderId, new StreamMessage.UploadCancellation(shard.index(), offerId));
       offerId = 0;
     }
   }

@@ -105,6 +105,13 @@ final class OutboundCopy {
     }
   }
 
+  /** No transfer has started, so any replica may make the next attempt at once. */
+  void onOrderDeclined(long offerId) {
+    if (delegator.tryWithdrawOrder(offerId)) {
+      stage = Stage.WAITING;
+    }
+  }
+
   UploadDelegator getDelegator() {
     return delegator;
   }

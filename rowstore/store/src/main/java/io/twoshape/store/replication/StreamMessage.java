@@ -101,7 +101,10 @@ public sealed interface StreamMessage {
   @Tag(10)
   record UploadReport(int shard, long offerId, UploadProgress progress) implements StreamMessage {}
 
-  /** Ends an upload before its order expires. */
+  /**
+   * From the leader, ends an upload before its order expires. From a follower, declines an order
+   * that it has not started.
+   */
   @Tag(11)
   record UploadCancellation(int shard, long offerId) implements StreamMessage {}
 

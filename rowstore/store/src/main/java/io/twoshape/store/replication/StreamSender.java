@@ -130,6 +130,8 @@ public final class StreamSender implements StreamEnd {
       copy.getDelegator().onOffer(senderId, offer);
     } else if (message instanceof StreamMessage.UploadReport report) {
       copy.getDelegator().onReport(report);
+    } else if (message instanceof StreamMessage.UploadCancellation cancellation) {
+      copy.onOrderDeclined(cancellation.offerId());
     }
   }
 

@@ -67,8 +67,8 @@ final class UploadDelegator {
 
   /** Orders an upload if a follower can start sooner than the leader, or is much less busy. */
   boolean tryDelegate(boolean leaderCanStart, int receiverId, long basePositionMin) {
-    double shareRatioMin = leaderCanStart ? SHARE_RATIO_MIN : 1;
-    if (offer == null || offer.threadShare() < shareRatioMin * governor.getThreadShare()) {
+    if (offer == null
+        || (leaderCanStart && offer.threadShare() < SHARE_RATIO_MIN * governor.getThreadShare())) {
       return false;
     }
     order =
@@ -101,6 +101,15 @@ final class UploadDelegator {
       reportNanos = loop.nanoTime();
       updateProgress(report.progress());
     }
+  }
+
+  /** Returns whether the current order had accepted {@code offerId}. */
+  boolean tryWithdrawOrder(long offerId) {
+    if (order == null || order.offerId() != offerId) {
+      return false;
+    }
+    order = null;
+    return true;
   }
 
   void cancel() {
