@@ -6,10 +6,23 @@ package io.twoshape.raft.transfer;
  * (journal/scale.md).
  */
 final class CongestionWindow {
-  private static final long QUEUEING_DELAY_NANOS_MAX = 40_000_000;
+  /** The limit within a site, where a queue delays heartbeats. */
+  private static final long LOCAL_DELAY_NANOS_MAX = 40_000_000;
+
+  /**
+   * The limit on a long path. A round trip includes the time of both event loops and of the
+   * receiver's write, which reaches the local limit on busy machines (journal/copy-at-link-rate.md).
+   */
+  private static final long REMOTE_DELAY_NANOS_MAX = 90_000_000;
+
+  private static final int DELAY_PER_ROUND_TRIP_MAX = 3;
+
+  /** A queue delays every chunk, and a stall of either node only those that are in flight. */
+  private static final int DELAYED_CHUNK_COUNT_MIN = 6;
 
   private long roundTripNanosMin = Long.MAX_VALUE;
   private double chunkCount = 1;
+  private int delayedChunkCount;
 
   int getChunkCount() {
     return (int) chunkCount;
@@ -17,10 +30,17 @@ final class CongestionWindow {
 
   void addRoundTrip(long roundTripNanos) {
     roundTripNanosMin = Math.min(roundTripNanosMin, roundTripNanos);
-    boolean congested = roundTripNanos - roundTripNanosMin > QUEUEING_DELAY_NANOS_MAX;
-    // Each round trip halves the window, or adds one chunk.
-    chunkCount =
+    long delayNanosMax =
         Math.clamp(
-            chunkCount + (congested ? -0.5 : 1 / chunkCount), 2, TransferMessage.WINDOW_CHUNKS);
+            DELAY_PER_ROUND_TRIP_MAX * roundTripNanosMin,
+            LOCAL_DELAY_NANOS_MAX,
+            REMOTE_DELAY_NANOS_MAX);
+    if (roundTripNanos - roundTripNanosMin <= delayNanosMax) {
+      delayedChunkCount = 0;
+      chunkCount += 1 / chunkCount;
+    } else if (++delayedChunkCount % DELAYED_CHUNK_COUNT_MIN == 0) {
+      chunkCount /= 2;
+    }
+    chunkCount = Math.clamp(chunkCount, 2, TransferMessage.WINDOW_CHUNKS);
   }
 }

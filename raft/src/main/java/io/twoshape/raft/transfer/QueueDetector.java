@@ -5,7 +5,7 @@ package io.twoshape.raft.transfer;
  * behind the chunks in the network, but unlike a chunk's receipt not for the receiver's disk.
  */
 final class QueueDetector {
-  /** {@link CongestionWindow} keeps the delay on a saturated link at up to 40 ms. */
+  /** {@link CongestionWindow} keeps the delay on a saturated link at up to 40-90 ms. */
   private static final long QUEUEING_DELAY_NANOS_MIN = 25_000_000;
 
   /** A busy event loop delays single polls too. */
