@@ -22,6 +22,12 @@ class FollowerCopyScheduleTest extends LargeShardCluster {
   private SimNode leader;
   private SimNode sender;
 
+  /** Only then does a copy wait for its sender's backfill. */
+  @Override
+  boolean sitesShareHosts() {
+    return true;
+  }
+
   @BeforeEach
   void sendHalfOfTheCopyFromAFollower() {
     runMillis(3000);

@@ -21,6 +21,12 @@ class LaggingFollowerCopyScheduleTest extends LargeShardCluster {
   private final Set<Integer> linkSenderIds = new TreeSet<>();
   private StreamMessage.UploadOrder order;
 
+  /** Only then does a copy wait for its sender's backfill. */
+  @Override
+  boolean sitesShareHosts() {
+    return true;
+  }
+
   @Test
   void followerSendsNothingUntilItReachesTheOrderedPosition() {
     runMillis(3000);

@@ -62,7 +62,7 @@ class LargeClusterScheduleTest {
               Duration.ofMillis(2),
               RaftSettings.DEFAULTS.withLogSize(32 << 10, 4).withArchiveBytesMax(1 << 20),
               StoreSettings.DEFAULTS,
-              ControlSettings.DEFAULTS));
+              ControlSettings.DEFAULTS, false));
   private final SimCluster cluster = harness.cluster;
   private final List<AppClient> clients =
       Stream.generate(() -> harness.startClient(Site.A)).limit(CLIENT_COUNT).toList();

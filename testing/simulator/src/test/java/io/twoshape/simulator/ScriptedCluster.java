@@ -55,7 +55,7 @@ abstract class ScriptedCluster {
 
   final SimWorld world = new SimWorld(1);
   final SimNetwork network = world.getNetwork();
-  final Harness harness = new Harness(world, SETTINGS);
+  final Harness harness = new Harness(world, createSettings(2, sitesShareHosts()));
   final SimCluster cluster = harness.cluster;
   final RandomLoad load =
       new RandomLoad(cluster, harness.epochs, harness.coverage, harness.plans.getLast(), ROW_COUNT);
@@ -84,7 +84,16 @@ abstract class ScriptedCluster {
     cluster.getNodes().forEach(node -> node.getProcess().resume());
   }
 
+  /** Runs before the subclass's fields are initialized. */
+  boolean sitesShareHosts() {
+    return false;
+  }
+
   static ClusterSettings createSettings(int shardCount) {
+    return createSettings(shardCount, false);
+  }
+
+  private static ClusterSettings createSettings(int shardCount, boolean sitesShareHosts) {
     return new ClusterSettings(
         shardCount,
         3,
@@ -94,7 +103,8 @@ abstract class ScriptedCluster {
         Duration.ofMillis(2),
         RaftSettings.DEFAULTS.withLogSize(16 << 10, 4).withArchiveBytesMax(1 << 20),
         new StoreSettings(1 << 20, 8 << 10, 256 << 10, 32, 1, 2, 1),
-        ControlSettings.DEFAULTS);
+        ControlSettings.DEFAULTS,
+        sitesShareHosts);
   }
 
   void startLoad() {

@@ -237,14 +237,17 @@ public final class ReplicaWorker {
     return shard.state().getStorage().hasPendingRewrite();
   }
 
-  /** Returns whether a rewrite has begun and may continue. One that may not delays no other. */
+  /**
+   * Returns whether a rewrite has begun and may continue, or a site copy keeps its old files. One
+   * that may not continue delays no other.
+   */
   boolean hasActiveRewrite() {
     for (TableStorage table : shard.state().getStorage().getTables()) {
       if ((running || table.hasRewriteCursor()) && needsRewriteStep(table, hasPermit())) {
         return true;
       }
     }
-    return false;
+    return shard.state().getStorage().getCopies().isExportingReplacedGeneration();
   }
 
   @Nullable Digest getDigest() {

@@ -14,6 +14,12 @@ public final class CopyRateLimiter {
   /** About what one thread exports and compresses. */
   private static final double EXCLUSIVE_BYTES_PER_THREAD_SECOND = 110e6;
 
+  /**
+   * A standby on other machines costs this node's requests only the export. Their latency rises and
+   * falls by more than this share explains, and a link cannot make up for its idle time.
+   */
+  private static final double REMOTE_THREAD_SHARE_MIN = 0.25;
+
   private final LongSupplier clock;
   private final LatencyGovernor governor;
   private long nextChunkNanos;
@@ -25,8 +31,11 @@ public final class CopyRateLimiter {
     this.nextChunkNanos = clock.getAsLong();
   }
 
-  /** Returns how long a chunk of {@code byteCount} bytes must wait before it is sent. */
-  public Duration reserveChunk(int byteCount) {
+  /**
+   * Returns how long a chunk of {@code byteCount} bytes must wait before it is sent. With {@code
+   * sharedHost}, the standby uses this node's cores and disk.
+   */
+  public Duration reserveChunk(int byteCount, boolean sharedHost) {
     governor.recordWork();
     if (!governor.isLimiting()) {
       return Duration.ZERO;
@@ -37,7 +46,10 @@ public final class CopyRateLimiter {
         governor.hasRunningSteps()
             ? SHARED_BYTES_PER_THREAD_SECOND
             : EXCLUSIVE_BYTES_PER_THREAD_SECOND;
-    double seconds = byteCount / (bytesPerThreadSecond * governor.getThreadShare());
+    double bytesPerSecondMin =
+        sharedHost ? 0 : REMOTE_THREAD_SHARE_MIN * EXCLUSIVE_BYTES_PER_THREAD_SECOND;
+    double seconds =
+        byteCount / Math.max(bytesPerSecondMin, bytesPerThreadSecond * governor.getThreadShare());
     intervalNanos = (long) (seconds * 1e9);
     nextChunkNanos = nowNanos + delayNanos + intervalNanos;
     return Duration.ofNanos(delayNanos);

@@ -100,6 +100,6 @@ public final class FollowerUploader {
     return !shard.group().getStatus().recovering()
         && shard.state().getPosition()
             >= shard.state().getStorage().getCopies().getConsistentPosition()
-        && LocalUpload.canStart(shard, services);
+        && LocalUpload.canStart(shard, services, false);
   }
 }

@@ -1,6 +1,7 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.FileTransfer;
@@ -26,6 +27,7 @@ final class LocalUpload {
   private final ShardContext shard;
   private final ReplicationServices services;
   private final Consumer<UploadProgress> onProgress;
+  private final boolean sharedHost;
   private final ChunkSource source;
   private final FileTransfer.Handle transfer;
   private UploadProgress progress = UploadProgress.STARTED;
@@ -45,6 +47,7 @@ final class LocalUpload {
     this.shard = shard;
     this.services = services;
     this.onProgress = onProgress;
+    this.sharedHost = shard.sharesHostWithOtherSite();
     if (!services.copyPermits().tryAcquire()) {
       throw new IllegalStateException("no copy permit is free for shard " + shard.index());
     }
@@ -70,19 +73,26 @@ final class LocalUpload {
                 this::onTransferDone);
   }
 
-  /**
-   * Waits for a due rewrite, because copying a rewritten shard saves the standby's replicas their
-   * own.
-   */
-  static boolean canStart(ShardContext shard, ReplicationServices services) {
+  static boolean canStart(ShardContext shard, ReplicationServices services, boolean trackWrites) {
     WorkOrder order = services.workOrders().get();
-    boolean rewritten =
-        shard.state().getRewrite().id() == order.rewriteId()
-            && !shard.state().getStorage().hasPendingRewrite();
+    ShardState state = shard.state();
     return !order.paused()
-        && !shard.state().getStorage().hasDiscardedRows()
-        && (order.rewriteId() == 0 || rewritten)
-        && services.copyPermits().availablePermits() > 0;
+        && !state.getStorage().hasDiscardedRows()
+        && services.copyPermits().availablePermits() > 0
+        && (order.rewriteId() == 0
+            || (state.getRewrite().id() == order.rewriteId()
+                && (!state.getStorage().hasPendingRewrite()
+                    || (!trackWrites && canOverlapRewrite(shard)))));
+  }
+
+  /**
+   * The standby's replicas translate what the sender has not, which leaves the link fewer bytes and
+   * no idle time. On a shared host that would cost the requests three more translations
+   * (journal/copy-at-link-rate.md).
+   */
+  private static boolean canOverlapRewrite(ShardContext shard) {
+    return Transitions.isMigrating(shard.state().getCommittedEpoch())
+        && !shard.sharesHostWithOtherSite();
   }
 
   UploadProgress getProgress() {
@@ -136,7 +146,8 @@ final class LocalUpload {
   }
 
   private CopyCompression selectCompression() {
-    return transfer.isLinkSaturated() && !services.copyRate().isBottleneck()
+    // Stored sections are the larger form, so they pay only by saving a shared host's CPU time.
+    return transfer.isLinkSaturated() && !(sharedHost && services.copyRate().isBottleneck())
         ? CopyCompression.COMPACT
         : CopyCompression.FAST;
   }
@@ -146,6 +157,6 @@ final class LocalUpload {
     // A copy that outlasts the retained changes would have to be repeated.
     return isTrackingWrites() || services.diskStatus().get().isLogHalfFull()
         ? Duration.ZERO
-        : services.copyRate().reserveChunk(byteCount);
+        : services.copyRate().reserveChunk(byteCount, sharedHost);
   }
 }

@@ -182,7 +182,7 @@ final class OutboundCopy {
 
   private boolean tryStartUpload(int standbyLeaderId) {
     position = isStandbyCopyUsable() ? standby.position() : shard.state().getPosition();
-    boolean leaderCanStart = LocalUpload.canStart(shard, services);
+    boolean leaderCanStart = LocalUpload.canStart(shard, services, outlastedLog);
     if (!delegationFailed
         && !outlastedLog
         && delegator.tryDelegate(leaderCanStart, standbyLeaderId, position)) {

@@ -35,6 +35,16 @@ public record ShardContext(
     return getReplicas(getSite().getOther());
   }
 
+  /** Returns whether the other site has a store node on this node's host. */
+  public boolean sharesHostWithOtherSite() {
+    return shardMaps.get().nodes().stream()
+        .anyMatch(
+            node ->
+                node.role() == NodeInfo.Role.STORE
+                    && node.site() != self.site()
+                    && node.host().equals(self.host()));
+  }
+
   /**
    * Returns whether this replica's site is the primary in {@code epoch}. A recreated group starts
    * as a standby.

@@ -24,6 +24,7 @@ public final class ShardCopies {
   private final Consumer<List<TableLayout>> tableReplacer;
   private final Map<CopyKind, CopyImport> imports = new EnumMap<>(CopyKind.class);
   private final List<Long> exportRewritePositions = new ArrayList<>();
+  private final List<List<TableLayout>> siteCopyLayouts = new ArrayList<>();
   private final List<WrittenKeys> writeTrackers = new ArrayList<>();
   private LongUnaryOperator timelineLookup = _ -> 0;
   private boolean closed;
@@ -50,7 +51,24 @@ public final class ShardCopies {
   /** {@code position} supplies the replica's current position. */
   public ChunkSource exportTables(
       CopyKind kind, LongSupplier position, Supplier<CopyCompression> nextCompression) {
-    return createSource(kind, currentLayouts.get(), position, nextCompression);
+    List<TableLayout> layouts = currentLayouts.get();
+    if (kind != CopyKind.SITE_COPY) {
+      return createSource(kind, layouts, position, nextCompression);
+    }
+    siteCopyLayouts.add(layouts);
+    return createSource(
+        layouts,
+        position,
+        nextCompression,
+        new SerialWorker(loop, kind.pool),
+        () -> siteCopyLayouts.remove(layouts));
+  }
+
+  /** Returns whether an outbound site copy keeps a generation that a rewrite has replaced. */
+  public boolean isExportingReplacedGeneration() {
+    return siteCopyLayouts.stream()
+        .map(TableLayout::listGenerations)
+        .anyMatch(names -> !TableLayout.listGenerations(currentLayouts.get()).containsAll(names));
   }
 
   /**

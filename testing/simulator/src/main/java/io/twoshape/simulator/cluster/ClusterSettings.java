@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
  * The size and the settings of a simulated cluster.
  *
  * @param offloadLatencyMax the longest time that a disk operation or a background step takes
+ * @param sitesShareHosts whether each initial node has the host of a node of the other site
  */
 public record ClusterSettings(
     int shardCount,
@@ -21,7 +22,8 @@ public record ClusterSettings(
     Duration offloadLatencyMax,
     RaftSettings raft,
     StoreSettings store,
-    ControlSettings control) {
+    ControlSettings control,
+    boolean sitesShareHosts) {
 
   /**
    * Draws limits so small that a few hundred writes cause snapshots, evictions and repeated copies.
@@ -58,7 +60,8 @@ public record ClusterSettings(
                 random, List.of(Duration.ofMillis(200), ControlSettings.DEFAULTS.drainTimeout())),
             // Switches in quick succession overlap more of each other's messages.
             random.nextInt(4) == 0 ? ControlSettings.DEFAULTS.cutoverInterval() : Duration.ZERO,
-            Duration.ofSeconds(RandomChoices.pickOne(random, List.of(1, 2, 60)))));
+            Duration.ofSeconds(RandomChoices.pickOne(random, List.of(1, 2, 60)))),
+        shardCount == 3);
   }
 
   /**
@@ -80,6 +83,7 @@ public record ClusterSettings(
             control.cutoverLagMax(),
             ControlSettings.DEFAULTS.drainTimeout(),
             ControlSettings.DEFAULTS.cutoverInterval(),
-            control.deadNodeTimeout()));
+            control.deadNodeTimeout()),
+        sitesShareHosts);
   }
 }

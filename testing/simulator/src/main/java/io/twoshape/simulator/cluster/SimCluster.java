@@ -89,7 +89,12 @@ public final class SimCluster {
 
   private NodeInfo allocateNode(NodeInfo.Role role, Site site) {
     int id = nodeInfos.size() + 1;
-    nodeInfos.add(new NodeInfo(id, role, site, "node-" + id, 7000, 8000));
+    int siteSize = settings.controlNodesPerSite() + settings.storeNodesPerSite();
+    boolean sharesHost = settings.sitesShareHosts() && id > siteSize && id <= 2 * siteSize;
+    nodeInfos.add(
+        sharesHost
+            ? new NodeInfo(id, role, site, "node-" + (id - siteSize), 7001, 8001)
+            : new NodeInfo(id, role, site, "node-" + id, 7000, 8000));
     return nodeInfos.getLast();
   }
 
