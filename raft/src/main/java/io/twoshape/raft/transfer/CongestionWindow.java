@@ -11,7 +11,8 @@ final class CongestionWindow {
 
   /**
    * The limit on a long path. A round trip includes the time of both event loops and of the
-   * receiver's write, which reaches the local limit on busy machines (journal/copy-at-link-rate.md).
+   * receiver's write, which reaches the local limit on busy machines
+   * (journal/copy-at-link-rate.md).
    */
   private static final long REMOTE_DELAY_NANOS_MAX = 90_000_000;
 

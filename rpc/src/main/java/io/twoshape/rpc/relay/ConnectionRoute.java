@@ -65,7 +65,7 @@ final class ConnectionRoute {
     if (relayId != NodeInfo.NO_NODE) {
       pingSender.accept(relayId);
     } else if (pingsSinceDirectPong > SILENT_PING_COUNT_MAX) {
-      candidates.selectRelays(peerId, pingsSinceDirectPong).forEach(pingSender::accept);
+      candidates.selectRelays(peerId, pingsSinceDirectPong, false).forEach(pingSender::accept);
     }
   }
 

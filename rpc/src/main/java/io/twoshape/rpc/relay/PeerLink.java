@@ -102,7 +102,7 @@ final class PeerLink {
       sender.sendPing(relayId, sentSequence);
     } else if (suspected) {
       candidates
-          .selectRelays(peerId, sentSequence)
+          .selectRelays(peerId, sentSequence, isUnreachable())
           .forEach(candidateId -> sender.sendPing(candidateId, sentSequence));
     }
   }

@@ -16,6 +16,9 @@ final class RelayCandidates {
   /** Survives one failed relay, and keeps the number of connections linear in the node count. */
   private static final int NEIGHBOR_COUNT = 2;
 
+  /** For a peer that none of the nearest neighbors has reached. */
+  private static final int EXTENDED_NEIGHBOR_COUNT = 4;
+
   private final int nodeId;
   private final Map<Integer, List<Integer>> ringsByNodeId = new HashMap<>();
 
@@ -34,22 +37,23 @@ final class RelayCandidates {
   }
 
   /** Returns a neighbor of each end. Successive values of {@code attempt} give different ones. */
-  List<Integer> selectRelays(int peerId, long attempt) {
+  List<Integer> selectRelays(int peerId, long attempt, boolean extended) {
+    int neighborCount = extended ? EXTENDED_NEIGHBOR_COUNT : NEIGHBOR_COUNT;
     return Stream.of(nodeId, peerId)
-        .map(endId -> listNeighbors(endId, peerId))
+        .map(endId -> listNeighbors(endId, peerId, neighborCount))
         .filter(neighborIds -> !neighborIds.isEmpty())
         .map(neighborIds -> neighborIds.get((int) (attempt % neighborIds.size())))
         .distinct()
         .toList();
   }
 
-  private List<Integer> listNeighbors(int endId, int peerId) {
+  private List<Integer> listNeighbors(int endId, int peerId, int neighborCount) {
     List<Integer> ring = ringsByNodeId.getOrDefault(endId, List.of());
     int endIndex = ring.indexOf(endId);
     return IntStream.range(1, ring.size())
         .mapToObj(distance -> ring.get((endIndex + distance) % ring.size()))
         .filter(id -> id != nodeId && id != peerId)
-        .limit(NEIGHBOR_COUNT)
+        .limit(neighborCount)
         .toList();
   }
 }

@@ -118,7 +118,8 @@ class ControlScaleTest {
                       defaults.cutoverLagMax(),
                       defaults.drainTimeout(),
                       defaults.cutoverInterval(),
-                      DEAD_NODE_TIMEOUT), false),
+                      DEAD_NODE_TIMEOUT),
+                  false),
               Shipments.TABLES);
       client = world.startClient(Site.A, Peer.Role.APP, "app");
       router =

@@ -112,7 +112,8 @@ class CopySchedulingTest {
   private void waitForCopies(int expectedCount) {
     harness.waitUntil(
         () -> countCopiedShards() >= expectedCount,
-        () -> "the standby has %d shards; expected %d".formatted(countCopiedShards(), expectedCount));
+        () ->
+            "the standby has %d shards; expected %d".formatted(countCopiedShards(), expectedCount));
   }
 
   private long countCopiedShards() {

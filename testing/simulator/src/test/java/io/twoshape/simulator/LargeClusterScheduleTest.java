@@ -62,7 +62,8 @@ class LargeClusterScheduleTest {
               Duration.ofMillis(2),
               RaftSettings.DEFAULTS.withLogSize(32 << 10, 4).withArchiveBytesMax(1 << 20),
               StoreSettings.DEFAULTS,
-              ControlSettings.DEFAULTS, false));
+              ControlSettings.DEFAULTS,
+              false));
   private final SimCluster cluster = harness.cluster;
   private final List<AppClient> clients =
       Stream.generate(() -> harness.startClient(Site.A)).limit(CLIENT_COUNT).toList();
@@ -82,6 +83,25 @@ class LargeClusterScheduleTest {
     reachReadFlip();
     runCutover(this::cutLinksOfFourMachines);
     assertWritesCompleteWithin(1000);
+  }
+
+  @Test
+  void leaderReportsThroughAFurtherNodeIfEveryNearestRelayIsCutOff() {
+    harness.loadRows(List.of());
+    SimNode leader = findLeader(Site.A, 0);
+    List<SimNode> storeNodes = cluster.getNodes(NodeInfo.Role.STORE, Site.A);
+    int leaderIndex = storeNodes.indexOf(leader);
+    for (SimNode node : storeNodes.subList(leaderIndex, leaderIndex + 3)) {
+      cutLinks(
+          node.getProcess(),
+          Stream.of(Site.values())
+              .flatMap(site -> cluster.getNodes(NodeInfo.Role.CONTROL, site).stream())
+              .map(SimNode::getProcess));
+    }
+
+    harness.runCommand(Shipments.createStart(0));
+
+    assertThat(harness.epochs.getShardEpoch(new Group(Site.A, 0)).phase()).isEqualTo(Phase.EXPAND);
   }
 
   @Test

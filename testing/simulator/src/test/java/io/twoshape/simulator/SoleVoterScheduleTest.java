@@ -36,7 +36,8 @@ class SoleVoterScheduleTest {
               SETTINGS.offloadLatencyMax(),
               SETTINGS.raft(),
               SETTINGS.store(),
-              SETTINGS.control(), false));
+              SETTINGS.control(),
+              false));
   private final SimCluster cluster = harness.cluster;
   private final List<SimNode> controlNodes = cluster.getNodes(NodeInfo.Role.CONTROL);
 
