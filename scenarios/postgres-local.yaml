@@ -47,8 +47,8 @@ steps:
   - {switch: 19, interval: 2500ms}
   - lagged_switch: 20s
 
-  # The same measurement without a cutover, once the pools are full and the voters have followed.
-  - wait: 30s
+  # The same measurement without a cutover, once the last one's backends are warm.
+  - wait: 10s
   - control_windows: 21
 
   # Contract, with 5% of the app servers frozen on a write of the address.
