@@ -105,10 +105,11 @@ public final class LocalDeployment implements AutoCloseable {
                 scenario.cluster().controlNodesPerSite(),
                 conditions,
                 scenario.cluster().settings(),
-                // A daemon has its own session, which RouteProcess explains.
+                // A daemon has its own session, which SessionWeight explains.
                 false),
             credentials::createEnvironment);
     route.start(cluster, link);
+    SessionWeight.raiseWeight(ProcessHandle.current());
     return new ControlledDatabase(cluster, planFile);
   }
 

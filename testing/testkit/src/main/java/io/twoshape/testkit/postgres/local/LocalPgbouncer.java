@@ -72,7 +72,8 @@ record LocalPgbouncer(Site site, Path directory, int port) {
         getName(),
         files.buildCommand("pgbouncer", "pgbouncer.ini"),
         directory.resolve("log"),
-        "process up");
+        "process up",
+        SessionWeight::raiseWeight);
   }
 
   private boolean hasSocket() {

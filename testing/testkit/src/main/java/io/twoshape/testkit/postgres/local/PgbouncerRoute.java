@@ -127,7 +127,8 @@ final class PgbouncerRoute implements LocalRoute {
             pgbouncer.getName() + "-router",
             router,
             pgbouncer.directory().resolve("router.log"),
-            ""));
+            "",
+            _ -> {}));
   }
 
   @Override

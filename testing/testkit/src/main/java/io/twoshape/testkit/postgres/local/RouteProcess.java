@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,20 +18,24 @@ import org.jspecify.annotations.Nullable;
 final class RouteProcess implements ManagedProcess {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
-  /**
-   * Linux divides busy cores equally among sessions, and each PostgreSQL backend starts its own. In
-   * the generator's session, the whole route would get less CPU time than one backend.
-   */
+  /** Each process gets its own session, and so its own {@link SessionWeight}. */
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final String name;
   private final ProcessBuilder builder;
   private final Path logFile;
   private final Pattern readyLine;
+  private final Consumer<ProcessHandle> onReady;
   private volatile @Nullable Process process;
 
   /** The process serves requests once its output matches {@code readyLine}. */
-  RouteProcess(String name, ProcessBuilder builder, Path logFile, String readyLine) {
+  RouteProcess(
+      String name,
+      ProcessBuilder builder,
+      Path logFile,
+      String readyLine,
+      Consumer<ProcessHandle> onReady) {
+    this.onReady = onReady;
     this.name = name;
     this.logFile = logFile;
     this.readyLine = Pattern.compile(readyLine);
@@ -81,6 +86,7 @@ final class RouteProcess implements ManagedProcess {
       }
       deadline.sleepOrFail(Duration.ofMillis(50), "a process is not ready; see " + logFile);
     }
+    onReady.accept(started.toHandle());
   }
 
   private String readLog() {
