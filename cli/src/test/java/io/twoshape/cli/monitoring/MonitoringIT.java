@@ -32,8 +32,9 @@ class MonitoringIT {
 
   @Test
   void dashboardFollowsAMigrationInChromium() {
+    // The browser would log a failed request during an election.
     try (Browser browser = Browser.launch(directory.resolve("profile"));
-        TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
+        TestCluster cluster = TestCluster.startWithOneVoter(directory.resolve("cluster"))) {
       String url = DashboardUrl.format(cluster.getDirectory());
       browser.driver().get(url);
       browser.waitForText("[aria-current=true]", "baseline");

@@ -13,15 +13,20 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Three control node processes at each site, which control databases on test servers. Its files are
+ * Control node processes at each site, which control databases on test servers. Its files are
  * under {@code root}.
  */
-public record PostgresCluster(Path root) implements AutoCloseable {
+public record PostgresCluster(Path root, int controlNodesPerSite) implements AutoCloseable {
+  public PostgresCluster(Path root) {
+    this(root, 3);
+  }
+
   public void startNodes(DatabaseUrl source, DatabaseUrl target) throws IOException {
     startNodes(List.of(source), List.of(target));
   }
@@ -34,19 +39,22 @@ public record PostgresCluster(Path root) implements AutoCloseable {
   public void startNodes(
       List<DatabaseUrl> sources, List<DatabaseUrl> targets, long switchIntervalMillis)
       throws IOException {
+    List<String> hosts = Collections.nCopies(controlNodesPerSite, "127.0.0.1");
     String topology =
         """
         database: postgres
         first_port: %d
         settings: {memory_mib: 512, switch_interval_ms: %d, jvm_options: "-Dtwoshape.rehearsal=false"}
         sites:
-          a: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: [%s]}
-          b: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: [%s]}
+          a: {control: %s, databases: [%s]}
+          b: {control: %s, databases: [%s]}
         """
             .formatted(
                 new PortAllocator(root).allocateNode(1, NodeInfo.Role.CONTROL, Site.A).port(),
                 switchIntervalMillis,
+                hosts,
                 formatUrls(sources),
+                hosts,
                 formatUrls(targets));
     runCommand("cluster init " + Files.writeString(root.resolve("topology.yaml"), topology));
     runCommand("node start --host 127.0.0.1");

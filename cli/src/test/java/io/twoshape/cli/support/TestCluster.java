@@ -36,19 +36,28 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
   }
 
   public static TestCluster start(Path directory, NodeSettings settings) {
-    return start(directory, Installation.resolvePath("examples/shipments.yaml"), settings);
+    return start(directory, resolveDefaultSchema(), settings, 3);
   }
 
   public static TestCluster start(Path directory, Path schemaFile) {
-    return start(directory, schemaFile, SETTINGS);
+    return start(directory, schemaFile, SETTINGS, 3);
   }
 
-  private static TestCluster start(Path directory, Path schemaFile, NodeSettings settings) {
+  /** The control log has one voter, so a stall of its leader starts no election. */
+  public static TestCluster startWithOneVoter(Path directory) {
+    return start(directory, resolveDefaultSchema(), SETTINGS, 1);
+  }
+
+  private static Path resolveDefaultSchema() {
+    return Installation.resolvePath("examples/shipments.yaml");
+  }
+
+  private static TestCluster start(Path directory, Path schemaFile, NodeSettings settings, int controlNodesPerSite) {
     return new TestCluster(
         LocalCluster.start(
             directory,
             new LocalClusterOptions(
-                SHARD_COUNT, 3, 3, 3, schemaFile, LinkConditions.NONE, settings, true)));
+                SHARD_COUNT, 3, controlNodesPerSite, 3, schemaFile, LinkConditions.NONE, settings, true)));
   }
 
   public ClusterDirectory getDirectory() {
