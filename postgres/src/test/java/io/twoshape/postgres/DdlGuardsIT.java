@@ -183,7 +183,7 @@ final class DdlGuardsIT {
 
   private SqlSession beginTransaction(String statement) {
     SqlSession session = shard.connect(Site.A, "owner", "public");
-    session.execute("BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0; " + statement);
+    session.execute("BEGIN; " + statement);
     return session;
   }
 }

@@ -87,10 +87,7 @@ final class DrivenShard implements AutoCloseable {
   SqlSession connect(Site site, String user, String path) {
     SqlSession session = servers.get(site).connect(shard.getUrl(site).database(), user);
     sessions.add(session);
-    session.execute(
-        "SET search_path = "
-            + path
-            + "; RESET idle_in_transaction_session_timeout; RESET row_security");
+    session.execute("SET search_path = " + path + "; RESET row_security");
     return session;
   }
 

@@ -31,8 +31,7 @@ final class MoveProgressIT {
 
     // The slot of a table's copy waits for each write transaction of the server.
     try (SqlSession writer = shard.getServer(Site.A).connect("postgres", "admin")) {
-      writer.execute(
-          "BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0; SELECT pg_current_xact_id()");
+      writer.execute("BEGIN; SELECT pg_current_xact_id()");
       move.runDdl("CREATE TABLE t (id int PRIMARY KEY)", Site.values());
       move.runDdl("INSERT INTO t VALUES (1)", Site.A);
       String query =

@@ -53,7 +53,6 @@ final class OpenGrantIT {
 
   private SqlSession beginGrant(Site site) {
     SqlSession owner = shard.getServer(site).connect("postgres", "owner");
-    owner.execute("RESET idle_in_transaction_session_timeout");
     owner.execute("BEGIN; GRANT TEMPORARY ON DATABASE " + move.getDatabase(site) + " TO app");
     return owner;
   }

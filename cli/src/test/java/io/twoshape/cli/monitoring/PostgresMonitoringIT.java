@@ -36,7 +36,8 @@ class PostgresMonitoringIT {
     TestServer serverA = TestServer.getShared(Site.A);
     TestServer serverB = TestServer.getShared(Site.B);
     String source = serverA.createDatabase();
-    // With one voter, a stall starts no election, during which the browser would log a failed request.
+    // With one voter, a stall starts no election, during which the browser would log a failed
+    // request.
     try (Browser browser = Browser.launch(directory.resolve("profile"));
         PostgresCluster nodes = new PostgresCluster(directory, /* controlNodesPerSite= */ 1);
         SqlSession owner = serverA.connect(source, "owner")) {

@@ -147,7 +147,8 @@ final class PostgresPromotionIT {
 
     CompletableFuture<Integer> voter = CompletableFuture.supplyAsync(this::killNewLeader);
     String output = promoteSite(Site.B);
-    assertThat(nodes.getStatus().controlLeaderId()).isNotEqualTo(voter.get());
+    int killedId = voter.get();
+    assertThat(nodes.getStatus().controlLeaderId()).isNotEqualTo(killedId);
     assertThat(parseLossStarts(output)).isEqualTo(parseLossStarts(preview));
 
     // The lost site has a majority of the former voters.

@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Control node processes at each site, which control databases on test servers. Its files are
- * under {@code root}.
+ * Control node processes at each site, which control databases on test servers. Its files are under
+ * {@code root}.
  */
 public record PostgresCluster(Path root, int controlNodesPerSite) implements AutoCloseable {
   public PostgresCluster(Path root) {

@@ -52,12 +52,20 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
     return Installation.resolvePath("examples/shipments.yaml");
   }
 
-  private static TestCluster start(Path directory, Path schemaFile, NodeSettings settings, int controlNodesPerSite) {
+  private static TestCluster start(
+      Path directory, Path schemaFile, NodeSettings settings, int controlNodesPerSite) {
     return new TestCluster(
         LocalCluster.start(
             directory,
             new LocalClusterOptions(
-                SHARD_COUNT, 3, controlNodesPerSite, 3, schemaFile, LinkConditions.NONE, settings, true)));
+                SHARD_COUNT,
+                3,
+                controlNodesPerSite,
+                3,
+                schemaFile,
+                LinkConditions.NONE,
+                settings,
+                true)));
   }
 
   public ClusterDirectory getDirectory() {
