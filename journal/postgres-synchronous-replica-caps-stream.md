@@ -8,7 +8,7 @@ At 940 commits/s, which is one of Dovetail's shards, it was 7, 14 and 21 s at in
 **Cause.** [An earlier fix](postgres-target-failover-loses-commits.md) made the apply worker wait for the replica. It commits one transaction at a time, so its rate was at most one per round trip.
 
 **What the wait protects.** The worker confirms to the slot what its own server has flushed, and PostgreSQL has no setting that makes it confirm only what a replica has.
-So a failover of the standby can resume past a commit that only the lost server had. The heartbeats or the audit find that gap, and no cutover passes it. But the standby then needs a new copy, and cannot be promoted until it has one.
+So a failover of the standby can resume past a commit that only the lost server had. The audit and the comparison find that gap, and no cutover passes it. But the standby then needs a new copy.
 The drain and a promotion do not depend on the worker's mode, because their own commits wait for the replica.
 
 **Fix.** The worker still waits for each commit while it keeps up. A trigger on the heartbeats, which runs in the worker, compares their intervals at the two sites.
@@ -31,4 +31,10 @@ At 940 commits/s on an overloaded machine, the lag was 11 to 24 ms, and the cuto
 
 **Test.** `SynchronousReplicaIT`. It shifts the heartbeats' times, and so does not depend on the machine's speed.
 
-**Cost.** While the worker groups its commits or catches up after a copy, a failover at the standby's site can need a new copy. The primary keeps every write, but a promotion is refused until that copy has ended.
+**Cost.** While the worker groups its commits or catches up after a copy, a failover at the standby's site can leave a gap (`SynchronousReplicaIT.slotStaysBehindTheReplicaWhileTheWorkerCatchesUp`, an expected failure).
+The replica was cut off at arbitrary times. At 100 commits/s, the slot passed it in none of 15 cuts. At 940 it did in 3 of 30, by 12 to 35 commits.
+After a real failover with such a gap, the comparison named a missing row and the cutover was refused. The primary keeps every write.
+If the primary's site is lost too, a promotion is refused once the comparison has found the gap. Before that, it warns of uncompared tables, and loses those commits.
+At that load the earlier stream fell behind without bound, so a promotion lost more. But a stream that is behind only for a moment now has this risk too.
+
+**Wrong guess.** The heartbeats were to find the gap at once. A heartbeat waits for the replica, so no gap contains one.

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A stream whose standby has a synchronous replica. */
@@ -21,50 +23,82 @@ final class SynchronousReplicaIT {
   private final DrivenShard shard = new DrivenShard(TestServer.getShared(Site.A), serverB);
   private final MoveFixture move = new MoveFixture(shard);
   private int noteCount;
+  private boolean isReplicaRunning;
 
   SynchronousReplicaIT() throws Exception {}
 
+  @BeforeEach
+  void startStream() throws Exception {
+    serverB.runProgram(
+        "pg_basebackup", "-D", "replica", "-U", "admin", "-NRC", "-S", "replica", "-c", "fast");
+    String options = "-F -p " + TestServer.findFreePort();
+    serverB.runProgram("pg_ctl", "start", "-D", "replica", "-l", "replica.log", "-o", options);
+    isReplicaRunning = true;
+    selectSynchronousReplica("walreceiver");
+    shard.createTables(NOTES);
+    shard.startMigration(
+        MoveFixture.PLAN.replace("{name", "{waive: [{check: unsynchronized-slots}], name"));
+    shard.advanceTo(Phase.READ_FLIP);
+    shard.waitUntil(
+        () ->
+            shard
+                .queryAsAdmin(Site.B, "SELECT subsynccommit FROM pg_subscription")
+                .equals(List.of("on")));
+    move.endTerm();
+    recordCommitModes();
+    resetWorkerState();
+  }
+
   @AfterEach
-  void closeShard() {
-    shard.close();
+  void closeShard() throws Exception {
+    try (shard) {
+      selectSynchronousReplica("");
+    } finally {
+      stopReplica();
+    }
   }
 
   @Test
-  void workerWaitsOnlyAtHeartbeatsWhileItCatchesUp() throws Exception {
-    String port = Integer.toString(TestServer.findFreePort());
-    serverB.runProgram(
-        "pg_basebackup", "-D", "replica", "-U", "admin", "-NRC", "-S", "replica", "-c", "fast");
-    serverB.runProgram(
-        "pg_ctl", "start", "-D", "replica", "-l", "replica.log", "-o", "-F -p " + port);
-    try {
-      selectSynchronousReplica("walreceiver");
-      shard.createTables(NOTES);
-      shard.startMigration(
-          MoveFixture.PLAN.replace("{name", "{waive: [{check: unsynchronized-slots}], name"));
-      shard.advanceTo(Phase.READ_FLIP);
-      shard.waitUntil(
-          () ->
-              shard
-                  .queryAsAdmin(Site.B, "SELECT subsynccommit FROM pg_subscription")
-                  .equals(List.of("on")));
-      move.endTerm();
-      recordCommitModes();
-      resetWorkerState();
+  void workerWaitsOnlyAtHeartbeatsWhileItCatchesUp() {
+    assertThat(sendHeartbeats(LATER, EARLIER)).as("one stall").containsExactly("on", "on");
+    assertThat(sendHeartbeats(LATER, LATER, LATER, LATER, EARLIER, EARLIER, LATER))
+        .as("a growing lag, and its decline")
+        .containsExactly("on", "on", "off", "off", "off", "off", "on");
+    assertThat(sendHeartbeats(LATER, LATER, EARLIER, LATER))
+        .as("a lag that grows again at once")
+        .containsExactly("on", "off", "off", "off");
+    resetWorkerState();
+    assertThat(
+            shard.queryAsAdmin(
+                Site.B, "SELECT DISTINCT mode FROM commit_modes WHERE table_name = 'heartbeats'"))
+        .containsExactly("on");
+  }
 
-      assertThat(sendHeartbeats(LATER, EARLIER)).as("one stall").containsExactly("on", "on");
-      assertThat(sendHeartbeats(LATER, LATER, LATER, LATER, EARLIER, EARLIER, LATER))
-          .as("a growing lag, and its decline")
-          .containsExactly("on", "on", "off", "off", "off", "off", "on");
-      assertThat(sendHeartbeats(LATER, LATER, EARLIER, LATER))
-          .as("a lag that grows again at once")
-          .containsExactly("on", "off", "off", "off");
-      resetWorkerState();
-      assertThat(
-              shard.queryAsAdmin(
-                  Site.B, "SELECT DISTINCT mode FROM commit_modes WHERE table_name = 'heartbeats'"))
-          .containsExactly("on");
-    } finally {
-      selectSynchronousReplica("");
+  @Test
+  @ExpectedFailure("the slot has passed a commit that the replica lacks")
+  void slotStaysBehindTheReplicaWhileTheWorkerCatchesUp() throws Exception {
+    var _ = sendHeartbeats(LATER, LATER, LATER);
+    stopReplica();
+    move.runSql(Site.A, "app", "INSERT INTO notes VALUES (0)");
+    String slotQuery =
+        "SELECT 1 FROM pg_replication_slots WHERE slot_name = '%s' AND confirmed_flush_lsn >= '%s'"
+            .formatted(
+                shard.shard.formatSlotName(Site.A),
+                shard.queryAsAdmin(Site.A, "SELECT pg_current_wal_flush_lsn()").getFirst());
+    String waitQuery =
+        "SELECT 1 FROM pg_stat_activity WHERE pid = twoshape.find_apply_worker() AND wait_event = 'SyncRep'";
+    shard.waitUntil(
+        () ->
+            !shard.queryAsAdmin(Site.A, slotQuery).isEmpty()
+                || !shard.queryAsAdmin(Site.B, waitQuery).isEmpty());
+    assertThat(shard.queryAsAdmin(Site.A, slotQuery))
+        .as("the slot has passed a commit that the replica lacks")
+        .isEmpty();
+  }
+
+  private void stopReplica() throws InterruptedException {
+    if (isReplicaRunning) {
+      isReplicaRunning = false;
       serverB.runProgram("pg_ctl", "stop", "-D", "replica", "-m", "immediate");
     }
   }
