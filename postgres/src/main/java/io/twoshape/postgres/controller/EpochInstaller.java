@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
 public final class EpochInstaller extends Reconciler {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** A poll takes several round trips, for which the decision would have to wait. */
-  private static final Duration CUTOVER_POLL_INTERVAL = Duration.ofSeconds(1);
+  /**
+   * A poll takes several round trips, for which the decision would have to wait. This is below the
+   * lowest dead_node_timeout_ms.
+   */
+  private static final Duration CUTOVER_POLL_INTERVAL = Duration.ofMillis(700);
 
   /** A write pause cannot afford the usual delay. This one is multiplied by the failure count. */
   private static final Duration CUTOVER_RETRY_DELAY = Duration.ofMillis(20);
