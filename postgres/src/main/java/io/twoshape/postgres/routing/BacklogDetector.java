@@ -21,9 +21,13 @@ final class BacklogDetector {
   private final Map<String, Duration> queueStartsByPool = new HashMap<>();
   private final Map<String, Duration> backlogEndsByPool = new HashMap<>();
 
+  static boolean isQueue(Duration longestWait) {
+    return longestWait.compareTo(WAIT_MIN) >= 0;
+  }
+
   /** {@code longestWait} is that of the clients that are queued at {@code time}. */
   void addSample(String pool, Duration time, Duration longestWait) {
-    if (longestWait.compareTo(WAIT_MIN) < 0) {
+    if (!isQueue(longestWait)) {
       queueStartsByPool.remove(pool);
     } else if (time.minus(queueStartsByPool.computeIfAbsent(pool, _ -> time))
             .compareTo(DURATION_MIN)

@@ -46,7 +46,7 @@ final class DatabaseWatcher {
 
   private static final int TRANSACTION_ROUND_TRIP_COUNT = 4;
 
-  /** The seal waits 400 ms for the acknowledgement. */
+  /** The seal waits 600 ms for the acknowledgement, which includes a {@link PauseBatch}. */
   private static final Duration TRANSACTION_TIME_MAX = Duration.ofMillis(250);
 
   /** The first three columns are constant while the session's checks and channel are valid. */

@@ -14,6 +14,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Measures the pools of one PgBouncer process. One thread samples, and any may read. */
 final class LoadSampler {
@@ -31,6 +34,7 @@ final class LoadSampler {
   private final Stopwatch clock = Stopwatch.createStarted();
   private final Queue<Sample> samples = EvictingQueue.create(SAMPLE_COUNT);
   private final BacklogDetector backlogs = new BacklogDetector();
+  private final Set<String> recoveringPools = ConcurrentHashMap.newKeySet();
   private Duration nextTime = Duration.ZERO;
   private volatile Map<String, PoolLoad> loads = Map.of();
 
@@ -38,7 +42,23 @@ final class LoadSampler {
     return loads.getOrDefault(pool, PoolLoad.NONE);
   }
 
+  /** Returns whether no sample since the pause of {@code pool} has found its queue gone. */
+  boolean hasPauseBacklog(String pool) {
+    return recoveringPools.contains(pool);
+  }
+
+  void addPauses(Set<String> pools) {
+    recoveringPools.addAll(pools);
+  }
+
   void sampleIfDue(PoolerConsole console, Map<String, PoolState> states) {
+    if (!recoveringPools.isEmpty()) {
+      recoveringPools.retainAll(
+          console.listRoleUsages().stream()
+              .filter(usage -> BacklogDetector.isQueue(usage.longestWait()))
+              .map(RoleUsage::pool)
+              .collect(Collectors.toSet()));
+    }
     if (clock.elapsed().compareTo(nextTime) < 0) {
       return;
     }

@@ -113,8 +113,10 @@ final class PoolRoute {
 
   private void holdClients(Site source, long sealEpoch) {
     sealed = true;
-    if (getDuty.apply(source) != Duty.SOURCE) {
-      pooler.pausePool(pool, sealEpoch);
+    switch (getDuty.apply(source)) {
+      case FRONT -> pooler.pausePoolInBatch(pool, sealEpoch);
+      case TARGET -> pooler.pausePool(pool, sealEpoch);
+      case SOURCE -> {}
     }
   }
 }

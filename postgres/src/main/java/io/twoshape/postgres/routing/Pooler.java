@@ -47,6 +47,7 @@ final class Pooler implements AutoCloseable {
   private final DatabaseUrl consoleUrl;
   private final PoolFile file;
   private final Map<String, PoolTarget> targets = new ConcurrentHashMap<>();
+  private final PauseBatch batch = new PauseBatch();
   private final List<PoolerProcess> processes = new CopyOnWriteArrayList<>();
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean searchDue = new AtomicBoolean(true);
@@ -119,6 +120,12 @@ final class Pooler implements AutoCloseable {
     var _ = requestSteps();
   }
 
+  /** As {@link #pausePool}, but the pause waits briefly for those of the other routed pools. */
+  void pausePoolInBatch(String pool, long epoch) {
+    Optional.ofNullable(targets.get(pool)).ifPresent(old -> batch.addPause(old.withPause(epoch)));
+    pausePool(pool, epoch);
+  }
+
   /**
    * Returns whether every process has paused {@code pool}. It then waits up to {@code timeout} for
    * the open transactions.
@@ -157,6 +164,9 @@ final class Pooler implements AutoCloseable {
 
   /** Describes a queue of {@code pool} that would add to a write pause. */
   Optional<String> findBacklog(String pool) {
+    if (processes.stream().anyMatch(process -> process.hasPauseBacklog(pool))) {
+      return Optional.of("clients of pool %s still wait after its last pause".formatted(pool));
+    }
     return listLoads(pool).stream().anyMatch(PoolLoad::hasRecentBacklog)
         ? Optional.of(
             "clients of pool %s have queued within the last %s s; wait, reduce their load, or enlarge the pool"
@@ -269,7 +279,8 @@ final class Pooler implements AutoCloseable {
               .findFirst()
               .orElse(null);
       if (known == null) {
-        processes.add(new PoolerProcess(console, consoleIds, file, targets, wakeUps::release));
+        processes.add(
+            new PoolerProcess(console, consoleIds, file, targets, batch, wakeUps::release));
         LOG.info("found PgBouncer process {} at {}", processes.size(), consoleUrl);
         var _ = requestSteps();
       } else if (lacksPauseConsole(known)) {

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.routing;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.twoshape.postgres.routing.PoolerConsole.PoolState;
@@ -40,6 +41,9 @@ final class PoolerProcess implements AutoCloseable {
   /** PgBouncer answers PAUSE only when all pools are idle, so one of them needs a poll. */
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(10);
 
+  /** Restoring a setting takes two round trips, which the last acknowledgements would wait for. */
+  private static final Duration LIMIT_RESTORE_DELAY = Duration.ofMillis(50);
+
   /** No router waits longer for a paused pool's transactions, or for PgBouncer to read PAUSE. */
   private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -53,6 +57,7 @@ final class PoolerProcess implements AutoCloseable {
   private final Set<String> consoleIds;
   private final PoolFile file;
   private final Map<String, PoolTarget> targets;
+  private final PauseBatch batch;
   private final Runnable onLost;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
@@ -87,11 +92,13 @@ final class PoolerProcess implements AutoCloseable {
       Set<String> consoleIds,
       PoolFile file,
       Map<String, PoolTarget> targets,
+      PauseBatch batch,
       Runnable onLost) {
     this.console = console;
     this.consoleIds = consoleIds;
     this.file = file;
     this.targets = targets;
+    this.batch = batch;
     this.onLost = onLost;
     connectionLimit = new SettingOverride(console, "max_db_connections", "1");
     poolMinimum = new SettingOverride(console, "min_pool_size", "0");
@@ -117,6 +124,10 @@ final class PoolerProcess implements AutoCloseable {
 
   PoolLoad getLoad(String pool) {
     return sampler.getLoad(pool);
+  }
+
+  boolean hasPauseBacklog(String pool) {
+    return sampler.hasPauseBacklog(pool);
   }
 
   Optional<String> findProblem(String pool) {
@@ -194,10 +205,16 @@ final class PoolerProcess implements AutoCloseable {
     var _ = Optional.ofNullable(pauseConsole).flatMap(PauseConsole::findRefusal);
     answerNanos = System.nanoTime();
     awaitOtherOpenings(states);
+    while (batch.isIncomplete(targets.values(), System.nanoTime())) {
+      Thread.sleep(POLL_INTERVAL);
+    }
     // Another router writes the file before its commands, so this order reveals that it is ahead.
     Map<String, PoolTarget> current = storeTargets();
     Map<String, PoolTarget> routed = Map.copyOf(Maps.filterValues(current, each -> !each.paused()));
     Map<String, PoolTarget> held = new HashMap<>(Maps.filterValues(current, PoolTarget::paused));
+    // Another router may have paused a pool, or this one through a console that it has lost.
+    sampler.addPauses(
+        Sets.union(held.keySet(), Maps.filterValues(states, PoolState::paused).keySet()));
     if (Maps.filterEntries(routed, entry -> needsReload(entry, states)).isEmpty()) {
       resumePools(routed, states);
     } else {
@@ -334,6 +351,7 @@ final class PoolerProcess implements AutoCloseable {
         connectionLimit.applyValue(settings);
       }
     }
+    Stopwatch pauseAge = Stopwatch.createStarted();
     while (true) {
       wakeUps.drainPermits();
       PoolerConsole.Activity activity = console.readActivity();
@@ -345,10 +363,10 @@ final class PoolerProcess implements AutoCloseable {
         held.keySet().removeIf(pool -> readyPools.contains(pool) && !isPaused(newStates, pool));
         pausedPools.addTargets(Maps.filterKeys(held, readyPools::contains));
         runningPools.removeAll(readyPools);
+        pauseAge.reset().start();
         continue;
       }
       if (runningPools.isEmpty()) {
-        connectionLimit.restoreValue();
         held.entrySet()
             .removeIf(
                 entry ->
@@ -356,7 +374,12 @@ final class PoolerProcess implements AutoCloseable {
                         || entry.getValue().isOlderThan(PAUSE_TIMEOUT));
       }
       // The next step has newer targets, and keeps the limit if it still needs it.
-      if (held.isEmpty() || waitingStep.get() != null) {
+      boolean isLastPoll = held.isEmpty() || waitingStep.get() != null;
+      if (runningPools.isEmpty()
+          && (isLastPoll || pauseAge.elapsed().compareTo(LIMIT_RESTORE_DELAY) > 0)) {
+        connectionLimit.restoreValue();
+      }
+      if (isLastPoll) {
         return;
       }
       Duration delay = runningPools.isEmpty() ? IDLE_POLL_INTERVAL : POLL_INTERVAL;

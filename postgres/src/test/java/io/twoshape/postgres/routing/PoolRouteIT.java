@@ -3,6 +3,7 @@ package io.twoshape.postgres.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.TestPooler;
 import io.twoshape.postgres.TestServer;
@@ -55,6 +56,19 @@ final class PoolRouteIT {
     assertThat(route.findPrimary()).as("after an older handover, and an abort").isEmpty();
     route.followHandover(Site.B, 5);
     await().atMost(TIMEOUT).until(() -> listPools().contains("b paused=0"));
+  }
+
+  @Test
+  void poolPausesOnlyAfterItsDelayIfAnotherShardAnnouncesNoSeal() {
+    processes.routePool("shard1", PoolLine.createForDatabase(server.createUrl("other", "app")), 1);
+    Stopwatch sealAge = Stopwatch.createStarted();
+    route.followSeal(Site.A, 2);
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> listPools().contains("a paused=1"));
+    assertThat(sealAge.elapsed()).isGreaterThanOrEqualTo(PauseBatch.DELAY_MAX);
+    assertThat(listPools()).doesNotContain("other paused=1");
   }
 
   @Test

@@ -200,6 +200,27 @@ final class PoolerIT {
   }
 
   @Test
+  void queueOfAPauseIsABacklogUntilItsClientsAreServed() throws Exception {
+    startWithSettings("");
+    SqlSession client = connectClient();
+    SqlSession console = connectConsole();
+    pooler.pausePool(POOL, ++epoch);
+    awaitIdlePause(POOL);
+    Future<String> result = startQuery(client);
+    waitUntil(() -> countPoolConnections(console, "maxwait_us") > 100_000);
+
+    SqlSession lock = blockLogins();
+    routePool(source);
+    waitUntil(() -> !isPaused(console));
+    pooler.runSteps();
+    assertThat(pooler.findBacklog(POOL))
+        .contains("clients of pool shard0 still wait after its last pause");
+    lock.execute("ROLLBACK");
+    assertThat(result).succeedsWithin(TIMEOUT);
+    waitUntil(() -> pooler.findBacklog(POOL).isEmpty());
+  }
+
+  @Test
   void poolMinimumStartsNoLoginInAPauseAndReturnsAfterIt() throws Exception {
     startWithSettings("min_pool_size = 2");
     SqlSession client = connectClient();
