@@ -59,6 +59,9 @@ The tester's bursts took 150 to 450 ms, from the first cutover on. `postgres-64-
 `ProcessHandle.children` reads every process of the machine, so a burst reads the parent's list in `/proc` instead. A burst never ends early, but it can end late on a busy machine, and the report has each one's real length.
 In a first run with 16 shards on 8 cores, without the weights, 761 bursts of up to 416 ms filled 14.8% of the time. Seven cutovers paused for 566 to 1,802 ms. The worst needed three seals, and two of them began with backlogs of 495 and 696 ms.
 
+A second run, at 85a22b5a with the weights, stalled the whole migration of 16 shards on 8 cores. It reached contract before its deadline ended it. No request failed, but three cutovers needed six seals, and one paused for 2,004 ms.
+The first two commands took 46 and 55 s, mostly at the gates `replication-lag`, `catalog` and `route`. A burst of 300 ms exceeds the lag limit of 250 ms, and all shards must be within it at once, so more servers will wait longer.
+
 ## The scenarios' waits
 
 The steps of both local scenarios complete with the gates of 0.5.0. `postgres-local` was checked at 2% of its load, with `detach` and `cleanup` added.
