@@ -236,6 +236,7 @@ final class ClientEndpoint {
       call.reply(
           new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));
     } else if (hasOnlyKeysOfShard(call.request())) {
+      writes.recordRequest(call.request().shard(), call.arrivalNanos());
       leader.handleCall(call);
     } else {
       call.reply(

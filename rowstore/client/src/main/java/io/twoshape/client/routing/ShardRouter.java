@@ -67,6 +67,9 @@ final class ShardRouter {
   }
 
   void dispatchCalls() {
+    if (retries != null) {
+      retries.onRouteChanged();
+    }
     stalledEpoch = NOT_STALLED;
     calls.forEachCall(shard, this::dispatchCall);
   }
@@ -195,7 +198,7 @@ final class ShardRouter {
         view.observeRefusal(attempt.node, retry.code(), reply.epoch());
       }
       if (result == null && !outdated && needsBackoff(attempt, retry.code())) {
-        deferCall(call);
+        deferCall(call, retry.code());
       }
     }
     if (result == null) {
@@ -228,11 +231,11 @@ final class ShardRouter {
         || loop.nanoTime() - attempt.sentNanos < LONG_DEFERRAL_NANOS;
   }
 
-  private void deferCall(Call call) {
+  private void deferCall(Call call, ErrorCode code) {
     if (retries == null) {
       retries = new RetryQueue(loop.getRandom(), this::dispatchCall);
     }
-    retries.deferCall(call, loop.nanoTime());
+    retries.deferCall(call, code, loop.nanoTime());
   }
 
   private void completeCall(Call call, Result result, EpochSummary epoch) {

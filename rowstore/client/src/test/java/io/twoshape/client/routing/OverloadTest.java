@@ -24,6 +24,28 @@ class OverloadTest extends RouterFixture {
   }
 
   @Test
+  void retriesTakeLittleOfTheCapacityOfAnOverloadedShard() {
+    Result refusal = new Result.Retry(ErrorCode.OVERLOADED, 1);
+    scriptedResult = refusal;
+    IntStream.range(0, BACKLOG_CALL_COUNT).forEach(i -> submitWrite(CallOptions.DEFAULT));
+    runForMillis(5);
+    deliveries.clear();
+
+    // The shard serves about two writes per millisecond, and refuses the others.
+    long startNanos = world.nanoTime();
+    world.runUntil(
+        () -> {
+          long capacity = 2 * Duration.ofNanos(world.nanoTime() - startNanos).toMillis();
+          scriptedResult = writtenCount < capacity ? null : refusal;
+          return outcomes.size() == BACKLOG_CALL_COUNT;
+        },
+        Duration.ofMillis(1500));
+
+    assertAllWritten();
+    assertThat(deliveries.size()).as("retries").isLessThan(BACKLOG_CALL_COUNT * 5 / 4);
+  }
+
+  @Test
   void sendsANewCallWhileRetriesAreDeferred() {
     scriptedResult = new Result.Retry(ErrorCode.OVERLOADED, 1);
     IntStream.range(0, BACKLOG_CALL_COUNT).forEach(i -> submitWrite(CallOptions.DEFAULT));

@@ -65,6 +65,7 @@ abstract class RouterFixture {
   /** How long each request occupies the cluster, which serves one at a time. */
   Duration serviceTime = Duration.ZERO;
 
+  int writtenCount;
   private long busyUntilNanos = client.getLoop().nanoTime();
 
   @BeforeEach
@@ -180,6 +181,7 @@ abstract class RouterFixture {
     } else if (request.epoch() < epoch.number()) {
       sendRetry(delivery, ErrorCode.STALE_EPOCH);
     } else {
+      writtenCount++;
       sendReply(delivery, new Result.Written(1, epoch.number(), site));
     }
   }

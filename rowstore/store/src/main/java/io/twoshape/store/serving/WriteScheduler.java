@@ -27,6 +27,9 @@ public final class WriteScheduler {
 
   static final long INPUT_BACKLOG_NANOS_MAX = 5_000_000;
 
+  /** After this long without another shard's request, the input holds none to yield to. */
+  static final long NEIGHBOR_IDLE_NANOS = 1_000_000_000;
+
   /** Further writes of the shard are refused, and their clients back off. */
   static final int SHARD_CALL_COUNT_MAX = 4096;
 
@@ -41,6 +44,8 @@ public final class WriteScheduler {
   private final Consumer<ServerCall> handler;
   private final Map<Integer, ShardQueue> queuesByShard = new HashMap<>();
   private long queuedBytes;
+  private int lastShard;
+  private long shardChangeNanos;
 
   private final class ShardQueue {
     final LoopBudget budget = new LoopBudget(shardRowsPerMilli, loop.nanoTime());
@@ -57,6 +62,15 @@ public final class WriteScheduler {
     this.inputBacklogNanos = inputBacklogNanos;
     this.shardRowsPerMilli = shardRowsPerMilli;
     this.handler = handler;
+    shardChangeNanos = loop.nanoTime();
+  }
+
+  /** Records a request of any kind for {@code shard}, which this node leads. */
+  public void recordRequest(int shard, long arrivalNanos) {
+    if (shard != lastShard) {
+      lastShard = shard;
+      shardChangeNanos = Math.max(shardChangeNanos, arrivalNanos);
+    }
   }
 
   /** Passes {@code call} to the handler now or later, or returns false if its queue is full. */
@@ -100,7 +114,15 @@ public final class WriteScheduler {
         inputBacklogNanos.getAsLong() > INPUT_BACKLOG_NANOS_MAX
             ? BACKLOGGED_ITERATION_ROW_COUNT
             : ITERATION_ROW_COUNT;
-    for (int rowCount = 0; rowCount < rowCountMax && !queue.entries.isEmpty(); ) {
+    long nowNanos = loop.nanoTime();
+    boolean alone = nowNanos - shardChangeNanos >= NEIGHBOR_IDLE_NANOS;
+    for (int rowCount = 0; !queue.entries.isEmpty(); ) {
+      // Without neighbors, a shard's backlog must not lower its rate, or it would never end.
+      boolean withinBudget =
+          alone && queue.budget.tryCharge(queue.entries.element().rowCount, nowNanos);
+      if (!withinBudget && rowCount >= rowCountMax) {
+        break;
+      }
       Entry entry = queue.entries.remove();
       queuedBytes -= entry.bytes;
       rowCount += entry.rowCount;

@@ -1,5 +1,8 @@
 package io.twoshape.store.serving;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.twoshape.store.mirror.MirrorMessage;
 import static io.twoshape.store.serving.TestCalls.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +94,30 @@ class WriteSchedulerTest {
 
     assertThat(handledShards.lastIndexOf(1))
         .isEqualTo(2 * BURST_COUNT + WriteScheduler.BACKLOGGED_ITERATION_ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardWithABacklogYieldsOnlyToOtherShards(boolean hasNeighbor) {
+    int iterationMillis = 10;
+    world.runFor(Duration.ofNanos(WriteScheduler.NEIGHBOR_IDLE_NANOS));
+    scheduler.recordRequest(hasNeighbor ? 1 : 0, process.getLoop().nanoTime());
+    inputBacklogNanos = WriteScheduler.INPUT_BACKLOG_NANOS_MAX + 1;
+    process.setMessageCost(Duration.ofMillis(iterationMillis));
+    scheduleWrites(0, BURST_COUNT + 500);
+    // Other work fills each iteration of the loop.
+    process.getLoop().execute(this::occupyLoop);
+
+    world.runFor(Duration.ofMillis(500 + 2 * iterationMillis));
+
+    assertThat(scheduler.getBacklogNanos() > 0).as("writes remain queued").isEqualTo(hasNeighbor);
+  }
+
+  private void occupyLoop() {
+    process
+        .getNetwork()
+        .send(2, MirrorMessage.PROTOCOL, new MirrorMessage.DeferTransfer(0));
+    process.getLoop().schedule(Duration.ZERO, this::occupyLoop);
   }
 
   private void scheduleWrites(int shard, int count) {
