@@ -209,6 +209,16 @@ public final class MultiRaft implements RaftHost {
   }
 
   @Override
+  public void setRequestBacklogNanos(long backlogNanos) {
+    node.setRequestBacklogNanos(backlogNanos);
+  }
+
+  @Override
+  public NodeCondition getCondition() {
+    return node.getCondition();
+  }
+
+  @Override
   public void probeDisk() {
     if (!diskProbeScheduled) {
       diskProbeScheduled = true;

@@ -57,6 +57,12 @@ public interface RaftGroup {
    */
   void transferLeadership(int successorId);
 
+  /**
+   * Declares whether this group's load could put any node behind on its requests. A leader that is
+   * behind then keeps this group, and transfers its others.
+   */
+  void setHot(boolean hot);
+
   /** Drops the goal. A swap that has begun ends with the leader's own set of voters. */
   void clearTargetMembership();
 

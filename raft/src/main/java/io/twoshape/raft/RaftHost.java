@@ -47,6 +47,14 @@ public interface RaftHost {
    */
   void setStateDiskHung(boolean hung);
 
+  /**
+   * Reports for how long client requests have been waiting. Other nodes take over leadership from
+   * one that stays behind.
+   */
+  void setRequestBacklogNanos(long backlogNanos);
+
+  NodeCondition getCondition();
+
   /** Returns {@link RaftSettings#trustDisk}. */
   boolean isDiskTrusted();
 

@@ -95,6 +95,24 @@ final class HalfBrokenNodeTest {
     assertThat(cluster.getStatus(1).term()).isEqualTo(term);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void degradedReplicaLosesTheElection(int degradedId) {
+    for (int seed = 0; seed < 20; seed++) {
+      RaftTestCluster cluster = new RaftTestCluster(seed, RaftSettings.DEFAULTS, 3, 1).bootstrap(3);
+      MultiRaft degraded = cluster.getNode(degradedId).host;
+      degraded.setRequestBacklogNanos(Duration.ofSeconds(1).toNanos());
+      cluster.world.runFor(RaftTestCluster.SETTLE_TIME);
+      degraded.setRequestBacklogNanos(0);
+      assertThat(listLeaderIds(cluster)).containsExactly(1);
+
+      cluster.getNode(1).process.crash();
+      cluster.world.runFor(Duration.ofMillis(300));
+
+      assertThat(listLeaderIds(cluster)).doesNotContain(1, degradedId);
+    }
+  }
+
   @Test
   void oneStallMovesNoLeader() {
     RaftTestCluster cluster = startBalancedCluster();

@@ -28,6 +28,9 @@ final class Elections {
 
   private int unsyncedVoteCount;
 
+  /** The last term that began with a transfer from a node that was behind on its requests. */
+  private long backlogTransferTerm;
+
   Elections(Replica replica, NodeContext node, GroupLog log) {
     this.replica = replica;
     this.node = node;
@@ -53,6 +56,18 @@ final class Elections {
     leaderKnownSinceStart = true;
     termsWithoutLeader = 0;
     leaderSilentTicks = -node.stalls.getGraceTicks(leaderId);
+  }
+
+  void onTimeoutNow(RaftMessage.TimeoutNow transfer) {
+    if (canCampaign()) {
+      replica.transitionToCandidate();
+      backlogTransferTerm = transfer.behind() ? replica.getTerm() : 0;
+    }
+  }
+
+  /** Returns whether the previous leader of the group was behind on its requests. */
+  boolean followsBacklog() {
+    return backlogTransferTerm == replica.getTerm();
   }
 
   /**
@@ -99,11 +114,17 @@ final class Elections {
         && replica.isVoter();
   }
 
+  /** Returns how long after the timeout of {@code leaderId} this replica campaigns. */
+  int getCampaignDelayTicks(int leaderId, Set<Integer> skippedIds) {
+    // Followers exchange no messages, so one that does not know of this one's state has its rank.
+    return getRank(leaderId, skippedIds) * Timing.RANK_TICKS + (isDegraded(node.nodeId) ? 1 : 0);
+  }
+
   /**
    * Returns how many voters should campaign before this one when {@code leaderId} fails. A replica
    * that is still applying its log ranks after all others.
    */
-  int getRank(int leaderId, Set<Integer> skippedIds) {
+  private int getRank(int leaderId, Set<Integer> skippedIds) {
     List<Integer> voters = log.getLastConfiguration().getVoters();
     if (!replica.applier.isReadyToServe()) {
       return voters.size();
@@ -116,10 +137,24 @@ final class Elections {
             .count();
   }
 
-  /** Voters rank in the order of the membership, so the first founding voter leads first. */
+  /**
+   * Voters rank in the order of the membership, so the first founding voter leads first. Degraded
+   * ones follow the others.
+   */
   boolean outranksSelf(int nodeId) {
+    if (isDegraded(nodeId) != isDegraded(node.nodeId)) {
+      return isDegraded(node.nodeId);
+    }
     List<Integer> voters = log.getLastConfiguration().getPossibleVoters();
     return voters.indexOf(nodeId) < voters.indexOf(node.nodeId);
+  }
+
+  boolean isDegraded(int nodeId) {
+    Responsiveness responsiveness =
+        nodeId == node.nodeId
+            ? node.responsiveness.getOwnResponsiveness()
+            : node.responsiveness.getPeerResponsiveness(nodeId);
+    return responsiveness == Responsiveness.DEGRADED;
   }
 
   void onPreVoteRequest(int candidateId, VoteRequest request, Role role) {

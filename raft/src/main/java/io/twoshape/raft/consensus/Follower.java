@@ -137,7 +137,7 @@ final class Follower implements Role {
     Elections elections = replica.elections;
     int overdueTicks = silentTicks - elections.getTimeoutTicks();
     if (overdueTicks >= 0
-        && overdueTicks >= elections.getRank(leaderId, skippedCandidateIds) * Timing.RANK_TICKS
+        && overdueTicks >= elections.getCampaignDelayTicks(leaderId, skippedCandidateIds)
         && elections.canCampaign()) {
       replica.transitionToPreCandidate();
     }

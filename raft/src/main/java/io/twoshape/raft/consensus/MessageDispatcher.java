@@ -62,8 +62,7 @@ final class MessageDispatcher {
       case VoteRequest request -> replica.elections.onVoteRequest(senderId, request);
       case RaftMessage.VoteGranted vote when role instanceof Candidate candidate ->
           candidate.onVoteGranted(senderId, vote.ballotId());
-      case RaftMessage.TimeoutNow _ when replica.elections.canCampaign() ->
-          replica.transitionToCandidate();
+      case RaftMessage.TimeoutNow transfer -> replica.elections.onTimeoutNow(transfer);
       default -> {}
     }
   }

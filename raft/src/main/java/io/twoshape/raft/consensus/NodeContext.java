@@ -1,5 +1,6 @@
 package io.twoshape.raft.consensus;
 
+import io.twoshape.raft.NodeCondition;
 import io.twoshape.core.runtime.BootMemory;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
@@ -41,6 +42,7 @@ public final class NodeContext {
   private long heartbeatNanos;
   private long syncWaitTicks;
   private boolean stateDiskHung;
+  private long requestBacklogNanos;
   private BooleanSupplier electionsAllowed = () -> true;
   private boolean flushing;
   private int outboundSnapshotCount;
@@ -94,7 +96,7 @@ public final class NodeContext {
    */
   public boolean startTick() {
     stalls.onTick();
-    responsiveness.onTick(stateDiskHung);
+    responsiveness.onTick(stateDiskHung, requestBacklogNanos);
     if (syncWaitTicks++ == 0) {
       log.runWhenDurable(() -> syncWaitTicks = 0);
     }
@@ -116,6 +118,14 @@ public final class NodeContext {
 
   public void setStateDiskHung(boolean hung) {
     stateDiskHung = hung;
+  }
+
+  public void setRequestBacklogNanos(long backlogNanos) {
+    requestBacklogNanos = backlogNanos;
+  }
+
+  public NodeCondition getCondition() {
+    return responsiveness.getCondition();
   }
 
   /** No replica campaigns while {@code condition} is false. */

@@ -1,5 +1,6 @@
 package io.twoshape.raft.consensus;
 
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.runtime.Peer;
@@ -114,9 +115,13 @@ public sealed interface RaftMessage {
   @Tag(5)
   record StaleTerm(int groupId, long term) implements TermMessage {}
 
-  /** The leader has stepped down, and the receiver should campaign at once. */
+  /**
+   * The leader has stepped down, and the receiver should campaign at once.
+   *
+   * @param behind whether the leader's node was behind on its client requests
+   */
   @Tag(6)
-  record TimeoutNow(int groupId, long term) implements TermMessage {}
+  record TimeoutNow(int groupId, long term, @Since(5) boolean behind) implements TermMessage {}
 
   /** The leader appended {@code barrier} after it saw {@code nonce}, and has committed it. */
   @Tag(7)

@@ -1,5 +1,6 @@
 package io.twoshape.raft.consensus;
 
+import java.util.Comparator;
 import io.twoshape.raft.log.Configuration;
 import io.twoshape.raft.log.GroupLog;
 import java.util.List;
@@ -7,26 +8,44 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves a leader's group toward its goal, by membership changes and leadership transfers. */
 final class Reconfigurer {
+  /**
+   * A group that comes from a node with a backlog may have caused it. For this long, about a
+   * minute, it does not move on because of another.
+   */
+  private static final int PINNED_TICKS = 3000;
+
+  /** After this long without a backlog, about 5 s, the group is not its cause. */
+  private static final int UNPIN_TICKS = 250;
+
   private final Replica replica;
   private final Leader leader;
   private final NodeContext node;
   private final GroupLog log;
   private @Nullable LeaderTransfer transfer;
+  private int pinnedTicks;
+  private int ticksSinceBacklog;
 
   Reconfigurer(Replica replica, Leader leader) {
     this.replica = replica;
     this.leader = leader;
     node = replica.node;
     log = replica.log;
+    pinnedTicks = replica.elections.followsBacklog() ? PINNED_TICKS : 0;
   }
 
   void onTick() {
+    if (pinnedTicks > 0) {
+      ticksSinceBacklog = node.responsiveness.isBacklogged() ? 0 : ticksSinceBacklog + 1;
+      pinnedTicks = ticksSinceBacklog < UNPIN_TICKS ? pinnedTicks - 1 : 0;
+    }
     List<Integer> voters = log.getLastConfiguration().getVoters();
     if (transfer != null) {
       abortTransferIfDue(transfer);
     } else if (!leader.isHealthy(node.nodeId)
         || (!voters.contains(node.nodeId) && leader.isSettled())) {
-      startTransfer(voters, node.timing.electionTicks());
+      startTransfer(
+          voters.stream().sorted(Comparator.comparing(replica.elections::isDegraded)).toList(),
+          node.timing.electionTicks());
     } else if (leader.isSettled() && !transferIfSlow(voters)) {
       pursueGoal();
     }
@@ -55,8 +74,12 @@ final class Reconfigurer {
         && transfer.successor.getMatchIndex() == log.getLastIndex()
         && (replica.applier.getCommitIndex() == log.getLastIndex()
             || !leader.isHealthy(node.nodeId))) {
+      boolean behind = node.responsiveness.isBehind();
+      if (behind) {
+        node.responsiveness.onGroupGivenUp();
+      }
       node.send(
-          transfer.successorId, new RaftMessage.TimeoutNow(replica.groupId, replica.getTerm()));
+          transfer.successorId, new RaftMessage.TimeoutNow(replica.groupId, replica.getTerm(), behind));
       replica.transitionToFollower(replica.getTerm(), transfer.successorId);
     }
   }
@@ -64,7 +87,7 @@ final class Reconfigurer {
   private boolean transferIfSlow(List<Integer> voters) {
     ResponsivenessMonitor monitor = node.responsiveness;
     boolean started =
-        monitor.isTransferDue()
+        monitor.isTransferDue(replica.isHot() || pinnedTicks > 0)
             && startTransfer(
                 voters.stream()
                     .filter(id -> monitor.getPeerResponsiveness(id) == Responsiveness.PROMPT)
@@ -77,8 +100,7 @@ final class Reconfigurer {
   }
 
   private boolean isLessResponsive(int nodeId) {
-    return node.responsiveness.getPeerResponsiveness(nodeId) == Responsiveness.DEGRADED
-        && node.responsiveness.getOwnResponsiveness() != Responsiveness.DEGRADED;
+    return replica.elections.isDegraded(nodeId) && !replica.elections.isDegraded(node.nodeId);
   }
 
   private void pursueGoal() {

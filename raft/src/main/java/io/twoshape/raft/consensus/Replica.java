@@ -53,6 +53,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   private final MessageDispatcher dispatcher = new MessageDispatcher(this);
   private final CheckpointTimer checkpointTimer;
   private Role role;
+  private boolean hot;
   private boolean obsolete;
   private boolean forcingVoter;
   private boolean closed;
@@ -237,6 +238,15 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     if (role instanceof Leader leader) {
       leader.transferLeadership(successorId);
     }
+  }
+
+  @Override
+  public void setHot(boolean hot) {
+    this.hot = hot;
+  }
+
+  boolean isHot() {
+    return hot;
   }
 
   @Override

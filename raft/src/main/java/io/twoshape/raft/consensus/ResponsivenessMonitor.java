@@ -1,5 +1,6 @@
 package io.twoshape.raft.consensus;
 
+import io.twoshape.raft.NodeCondition;
 import io.twoshape.core.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,7 +9,7 @@ import java.util.Map;
  * Detects that this node is slow or loses packets: its exchanges are late with every peer. One slow
  * peer or link therefore counts against no other node (journal/half-broken-machines.md). A node
  * that is short of CPU time may still answer within that limit, so the lateness of its ticks counts
- * too.
+ * too, and so does a backlog of client requests.
  */
 final class ResponsivenessMonitor {
   /** Two heartbeat intervals. An older echo of this node's messages is late. */
@@ -25,6 +26,12 @@ final class ResponsivenessMonitor {
 
   /** A node that is slow only under load seems well once it leads nothing. */
   private static final int DEGRADED_TICKS = 1500;
+
+  /** The hold doubles up to this while the groups that return make the node slow again. */
+  private static final int DEGRADED_TICKS_MAX = 16 * DEGRADED_TICKS;
+
+  /** For this long after a hold, a node that is slow again has failed to take its groups back. */
+  private static final int PROBATION_TICKS = 10 * DEGRADED_TICKS;
 
   /** Groups leave one by one, so that a node that is merely busy keeps most of them. */
   private static final int TRANSFER_INTERVAL_TICKS = 10;
@@ -50,18 +57,25 @@ final class ResponsivenessMonitor {
   private final long heartbeatAgeNanosMax;
 
   private final Map<Integer, PeerHistory> historiesByPeer = new HashMap<>();
+  private final RequestBacklog backlog;
   private Responsiveness responsiveness = Responsiveness.UNCERTAIN;
   private long lastTickNanos;
   private double starvedShare;
   private boolean slow;
   private int ticksSinceDelay;
   private int degradedTicks;
+  private int holdTicks = DEGRADED_TICKS;
+
+  /** Counts down after a hold, if the node has given up a group. */
+  private int probationTicks;
+
   private int transferDelayTicks;
 
   ResponsivenessMonitor(EventLoop loop, Timing timing) {
     this.loop = loop;
     tickNanos = timing.tickInterval().toNanos();
     lastTickNanos = loop.nanoTime();
+    backlog = new RequestBacklog(lastTickNanos);
     heartbeatAgeNanosMax = 2L * timing.electionTicks() * tickNanos;
   }
 
@@ -87,8 +101,9 @@ final class ResponsivenessMonitor {
     history.receivedNanos = nowNanos;
   }
 
-  void onTick(boolean stateDiskHung) {
+  void onTick(boolean stateDiskHung, long requestBacklogNanos) {
     long nowNanos = loop.nanoTime();
+    backlog.addSample(requestBacklogNanos, nowNanos);
     double lateShare = Double.POSITIVE_INFINITY;
     for (PeerHistory history : historiesByPeer.values()) {
       history.lateShare -= history.lateShare / WINDOW_TICKS;
@@ -98,17 +113,32 @@ final class ResponsivenessMonitor {
     }
     boolean impaired = checkStarvation(nowNanos) || stateDiskHung;
     slow = impaired || (Double.isFinite(lateShare) && lateShare > SLOW_SHARE);
-    ticksSinceDelay = impaired ? 0 : Math.min(DEGRADED_TICKS, ticksSinceDelay + 1);
-    // The average stays high for seconds after the last delay, which must not prolong the hold.
-    degradedTicks = slow ? DEGRADED_TICKS - ticksSinceDelay : Math.max(0, degradedTicks - 1);
+    ticksSinceDelay = impaired || isBehind() ? 0 : Math.min(DEGRADED_TICKS, ticksSinceDelay + 1);
+    updateHold();
     transferDelayTicks = Math.max(0, transferDelayTicks - 1);
     if (degradedTicks > 0) {
       responsiveness = Responsiveness.DEGRADED;
     } else {
       responsiveness =
-          lateShare < PROMPT_SHARE && starvedShare < UNSTARVED_SHARE
+          lateShare < PROMPT_SHARE && starvedShare < UNSTARVED_SHARE && !backlog.isRecent()
               ? Responsiveness.PROMPT
               : Responsiveness.UNCERTAIN;
+    }
+  }
+
+  private void updateHold() {
+    if (slow || isBehind()) {
+      if (degradedTicks == 0) {
+        holdTicks =
+            probationTicks > 0 ? Math.min(DEGRADED_TICKS_MAX, 2 * holdTicks) : DEGRADED_TICKS;
+        probationTicks = 0;
+      }
+      // The average stays high for seconds after the last delay, which must not prolong the hold.
+      degradedTicks = holdTicks - ticksSinceDelay;
+    } else if (degradedTicks > 0) {
+      degradedTicks--;
+    } else {
+      probationTicks = Math.max(0, probationTicks - 1);
     }
   }
 
@@ -132,13 +162,35 @@ final class ResponsivenessMonitor {
     return history == null ? Responsiveness.UNCERTAIN : history.reported;
   }
 
-  /** Returns whether this node is slow now, and should transfer the leadership of one group. */
-  boolean isTransferDue() {
-    return slow && transferDelayTicks == 0;
+  NodeCondition getCondition() {
+    return new NodeCondition(
+        backlog.isRecent(), slow || isBehind(), responsiveness == Responsiveness.DEGRADED);
+  }
+
+  boolean isBehind() {
+    return backlog.isSustained();
+  }
+
+  boolean isBacklogged() {
+    return backlog.isRecent();
+  }
+
+  /**
+   * Returns whether this node is slow now, and should transfer the leadership of a group.
+   *
+   * @param causesBacklog whether that group's load would put another node behind as well
+   */
+  boolean isTransferDue(boolean causesBacklog) {
+    return (slow || (isBehind() && !causesBacklog)) && transferDelayTicks == 0;
   }
 
   void onTransferStarted() {
     transferDelayTicks = TRANSFER_INTERVAL_TICKS;
+    onGroupGivenUp();
+  }
+
+  void onGroupGivenUp() {
+    probationTicks = PROBATION_TICKS;
   }
 
   private boolean isRecent(PeerHistory history, long nowNanos) {

@@ -38,6 +38,11 @@ public interface NodeDriver {
    */
   Duration getRequestDelay(int nodeId);
 
+  /** Returns whether the live store node is behind on its requests, or lacks shards for that. */
+  default boolean isBehind(int nodeId) {
+    return false;
+  }
+
   /** Returns whether the live store node runs start-up work that takes its cores and will end. */
   boolean isWarmingUp(int nodeId);
 

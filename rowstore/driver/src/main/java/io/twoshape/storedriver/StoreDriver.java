@@ -211,10 +211,21 @@ public final class StoreDriver implements DatabaseDriver {
             describeOutdatedShards(epoch),
             describeDivergence(epoch).stream(),
             stoppedShards,
+            describeSlowNodes(),
             LinkProblems.describeLinks(nodes.listBrokenLinks()),
             Stream.of(Site.values()).flatMap(site -> placement.listHostProblems(site).stream()))
         .flatMap(problems -> problems.limit(PROBLEM_COUNT_MAX))
         .toList();
+  }
+
+  private Stream<String> describeSlowNodes() {
+    return Stream.of(Site.values())
+        .flatMap(site -> placement.getMap().getNodeIds(NodeInfo.Role.STORE, site).stream())
+        .filter(nodes::isBehind)
+        .map(
+            nodeId ->
+                "node %d has fallen behind on its requests, so replicas with spare capacity lead its shards, except hot ones; check its machine's CPU and steal time, or reduce the load"
+                    .formatted(nodeId));
   }
 
   /** Every shard of the primary site has committed the seal that precedes {@code primarySince}. */

@@ -286,6 +286,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public boolean isBehind(int nodeId) {
+    return isLive(nodeId) && getReports().findHeartbeat(nodeId).orElseThrow().behind();
+  }
+
+  @Override
   public boolean isWarmingUp(int nodeId) {
     return isLive(nodeId) && getReports().findHeartbeat(nodeId).orElseThrow().warmingUp();
   }

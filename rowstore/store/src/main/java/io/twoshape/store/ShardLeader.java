@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.store.serving.HotShardDetector;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.core.driver.ShardStatus;
@@ -48,6 +49,7 @@ final class ShardLeader {
   private final LeaderLog log;
   private final RequestGate requests;
   private final SuccessorWarmer successorWarmer;
+  private final HotShardDetector hotShardDetector;
   private final WorkCoordinator work;
   private final StandbyRecreator recreator;
   private final ShardPromoter promoter;
@@ -89,7 +91,8 @@ final class ShardLeader {
             node.epochs(),
             log,
             deferredCalls);
-    this.successorWarmer = new SuccessorWarmer(shard, node.loop(), node.network());
+    this.successorWarmer = new SuccessorWarmer(shard, node.loop(), node.network(), node.raft());
+    this.hotShardDetector = new HotShardDetector(node.settings(), node.loop());
     this.work =
         new WorkCoordinator(
             shard,
@@ -115,6 +118,7 @@ final class ShardLeader {
 
   void handleCall(ServerCall call) {
     requestRate.countRequest();
+    hotShardDetector.countCall(call);
     successorWarmer.mirrorCall(call);
     requests.handleCall(call);
   }
@@ -264,6 +268,7 @@ final class ShardLeader {
 
   void tick() {
     requests.expireDeferredCalls();
+    shard.group().setHot(hotShardDetector.checkHot());
     if (stream instanceof StreamSender sender && !log.isSuspended()) {
       sender.sendPendingChanges();
       work.advanceWork(sender);

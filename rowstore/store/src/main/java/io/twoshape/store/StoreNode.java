@@ -57,14 +57,13 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   /** Also the batching interval of the replication stream. */
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
-  private static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(100);
-
   private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final RaftHost raft;
   private final ShardMapFile mapFile;
   private final ControlLink controlLink;
   private final LocalReplicas replicas;
+  private final LeadershipPacer leadershipPacer;
   private final TrafficMeter traffic;
   private final MedianClock clock;
   private final ClientEndpoint clients;
@@ -75,7 +74,6 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder workOrder = WorkOrder.NONE;
   private boolean warmingUp;
-  private EventLoop.Timer deferralTimer = () -> {};
   private volatile long certificateExpiryMillis = Long.MAX_VALUE;
 
   public StoreNode(
@@ -121,6 +119,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     raft.getCatchUpLimiter().setSharedRate(new CatchUpRate(node.governor()));
 
     replicas = new LocalReplicas(node, disk);
+    leadershipPacer = new LeadershipPacer(node, replicas);
     promotions =
         new PromotionWatch(
             config.self,
@@ -276,22 +275,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
 
   /** While {@code deferred}, this node takes back no shard. It can still win an election. */
   public void setLeadershipDeferred(boolean deferred) {
-    deferralTimer.cancel();
-    if (deferred) {
-      replicas.getAll().forEach(replica -> deferTransfer(replica.getContext()));
-      deferralTimer = node.loop().schedule(DEFERRAL_INTERVAL, () -> setLeadershipDeferred(true));
-    }
+    leadershipPacer.setAllDeferred(deferred);
   }
 
-  private void deferTransfer(ShardContext shard) {
-    int leaderId = shard.group().getLeaderId();
-    int selfId = shard.getNodeId();
-    if (leaderId != NodeInfo.NO_NODE
-        && leaderId != selfId
-        && shard.getReplicas(shard.getSite()).getFirst() == selfId) {
-      node.network()
-          .send(leaderId, MirrorMessage.PROTOCOL, new MirrorMessage.DeferTransfer(shard.index()));
-    }
+  @Override
+  public boolean isBehind() {
+    return leadershipPacer.isBehind();
   }
 
   @Override
@@ -485,5 +474,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
 
   private void tick() {
     replicas.getAll().forEach(ShardReplica::tick);
+    raft.setRequestBacklogNanos(node.network().getClientBacklogNanos());
+    leadershipPacer.onTick();
   }
 }

@@ -88,6 +88,11 @@ public final class ControlLink {
 
     boolean isWarmingUp();
 
+    /** See {@link ControlMessage.Heartbeat}. */
+    default boolean isBehind() {
+      return false;
+    }
+
     default boolean isCertificateExpired() {
       return false;
     }

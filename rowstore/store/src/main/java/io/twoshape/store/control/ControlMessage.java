@@ -1,5 +1,6 @@
 package io.twoshape.store.control;
 
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Codecs;
@@ -152,6 +153,8 @@ public sealed interface ControlMessage {
    * The periodic part of a report.
    *
    * @param requestDelayMillis see {@link NodeDriver#getRequestDelay}
+   * @param behind whether the node has been behind on its requests for seconds, or has not got back
+   *     the shards that it gave up for that reason
    */
   record Heartbeat(
       long mapVersion,
@@ -164,7 +167,8 @@ public sealed interface ControlMessage {
       long requestDelayMillis,
       boolean warmingUp,
       boolean certificateExpired,
-      boolean siteUnconfirmed) {}
+      boolean siteUnconfirmed,
+      @Since(5) boolean behind) {}
 
   /**
    * Who uses which shape.

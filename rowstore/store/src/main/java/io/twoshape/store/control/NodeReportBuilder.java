@@ -105,6 +105,7 @@ final class NodeReportBuilder {
             traffic.writeLatency()),
         node.isWarmingUp(),
         node.isCertificateExpired(),
-        !node.isSiteConfirmed());
+        !node.isSiteConfirmed(),
+        node.isBehind());
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.store.serving;
 
+import io.twoshape.raft.RaftHost;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -18,7 +19,7 @@ public final class SuccessorWarmer {
   private static final Duration LATENCY_MAX = Duration.ofMillis(50);
   private static final int SERVED_PERCENT_MIN = 95;
 
-  /** This leader may be the slow one, because it carries the successor's load. */
+  /** Some loads are never answered in time. A successor that has been slow defers before this. */
   private static final int PERIOD_COUNT_MAX = 15;
 
   /** Shards move in different periods, so each is judged under the load of the earlier ones. */
@@ -30,6 +31,7 @@ public final class SuccessorWarmer {
   private final ShardContext shard;
   private final EventLoop loop;
   private final Network network;
+  private final RaftHost raft;
   private int successorId = NodeInfo.NO_NODE;
   private boolean warm;
   private int deferredNodeId = NodeInfo.NO_NODE;
@@ -41,7 +43,8 @@ public final class SuccessorWarmer {
   private long servedCount;
   private long outstandingBytes;
 
-  public SuccessorWarmer(ShardContext shard, EventLoop loop, Network network) {
+  public SuccessorWarmer(ShardContext shard, EventLoop loop, Network network, RaftHost raft) {
+    this.raft = raft;
     this.shard = shard;
     this.loop = loop;
     this.network = network;
@@ -82,10 +85,15 @@ public final class SuccessorWarmer {
     } else if (!warm && loop.hasElapsed(PERIOD, periodStartNanos)) {
       boolean due = ++periodCount > shard.index() % STEP_COUNT;
       warm =
-          (due && 100 * servedCount >= SERVED_PERCENT_MIN * requestCount)
+          (due && (100 * servedCount >= SERVED_PERCENT_MIN * requestCount || isLeaderSlow()))
               || periodCount == PERIOD_COUNT_MAX;
       startPeriod();
     }
+  }
+
+  /** A slow leader cannot time its successor's answers, and needs the relief. */
+  private boolean isLeaderSlow() {
+    return raft.getCondition().slow();
   }
 
   public void mirrorCall(ServerCall call) {

@@ -1,5 +1,6 @@
 package io.twoshape.simulator.cluster;
 
+import io.twoshape.raft.NodeCondition;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.raft.FileTransfer;
@@ -93,6 +94,16 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   @Override
   public void setStateDiskHung(boolean hung) {
     host.setStateDiskHung(hung);
+  }
+
+  @Override
+  public void setRequestBacklogNanos(long backlogNanos) {
+    host.setRequestBacklogNanos(backlogNanos);
+  }
+
+  @Override
+  public NodeCondition getCondition() {
+    return host.getCondition();
   }
 
   @Override
