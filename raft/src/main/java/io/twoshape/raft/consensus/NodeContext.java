@@ -1,12 +1,12 @@
 package io.twoshape.raft.consensus;
 
-import io.twoshape.raft.NodeCondition;
 import io.twoshape.core.runtime.BootMemory;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.raft.FileTransfer;
+import io.twoshape.raft.NodeCondition;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.raft.consensus.RaftMessage.RecoveryReply;
 import io.twoshape.raft.log.BootRecord;

@@ -1,7 +1,7 @@
 package io.twoshape.raft.consensus;
 
-import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;

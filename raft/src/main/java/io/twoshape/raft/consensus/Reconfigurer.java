@@ -1,8 +1,8 @@
 package io.twoshape.raft.consensus;
 
-import java.util.Comparator;
 import io.twoshape.raft.log.Configuration;
 import io.twoshape.raft.log.GroupLog;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,8 @@ final class Reconfigurer {
         node.responsiveness.onGroupGivenUp();
       }
       node.send(
-          transfer.successorId, new RaftMessage.TimeoutNow(replica.groupId, replica.getTerm(), behind));
+          transfer.successorId,
+          new RaftMessage.TimeoutNow(replica.groupId, replica.getTerm(), behind));
       replica.transitionToFollower(replica.getTerm(), transfer.successorId);
     }
   }

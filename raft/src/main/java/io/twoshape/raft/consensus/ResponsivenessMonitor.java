@@ -1,7 +1,7 @@
 package io.twoshape.raft.consensus;
 
-import io.twoshape.raft.NodeCondition;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.raft.NodeCondition;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -204,8 +204,10 @@ final class ClientEndpoint {
 
   private void receiveCall(ServerCall call) {
     mirrorLease.recordRequest(call.arrivalNanos());
-    if (!(call.request().operation() instanceof Operation.Write write)
-        || findLedShard(call) == null) {
+    if (findLedShard(call) == null) {
+      routeCall(call);
+    } else if (!(call.request().operation() instanceof Operation.Write write)) {
+      writes.recordRead(call);
       routeCall(call);
     } else if (!writes.trySchedule(call, write.mutations().size())) {
       call.replyRetry(ErrorCode.OVERLOADED, self.id());
@@ -236,7 +238,6 @@ final class ClientEndpoint {
       call.reply(
           new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));
     } else if (hasOnlyKeysOfShard(call.request())) {
-      writes.recordRequest(call.request().shard(), call.arrivalNanos());
       leader.handleCall(call);
     } else {
       call.reply(

@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.store.serving.HotShardDetector;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.core.driver.ShardStatus;
@@ -19,6 +18,7 @@ import io.twoshape.store.replication.StreamMessage;
 import io.twoshape.store.replication.StreamReceiver;
 import io.twoshape.store.replication.StreamSender;
 import io.twoshape.store.serving.DeferredCalls;
+import io.twoshape.store.serving.HotShardDetector;
 import io.twoshape.store.serving.RequestGate;
 import io.twoshape.store.serving.ServerCall;
 import io.twoshape.store.serving.SuccessorWarmer;

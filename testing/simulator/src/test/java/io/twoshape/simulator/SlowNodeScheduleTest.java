@@ -3,8 +3,8 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
-import io.twoshape.protocol.ShardMap;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Where shards go when nodes are behind on their requests. Simulated tasks take no time, so each
- * test says which nodes have a backlog. The first node is the preferred leader of shards 0, 3 and 6.
+ * test says which nodes have a backlog. The first node is the preferred leader of shards 0, 3 and
+ * 6.
  */
 class SlowNodeScheduleTest {
   private static final int SHARD_COUNT = 9;
@@ -204,9 +205,13 @@ class SlowNodeScheduleTest {
   private Duration runUntil(BooleanSupplier condition) {
     Duration elapsed = Duration.ZERO;
     for (; !condition.getAsBoolean(); elapsed = elapsed.plusMillis(STEP_MILLIS)) {
-      assertThat(elapsed).as("simulated time without the condition").isLessThan(Duration.ofMinutes(2));
+      assertThat(elapsed)
+          .as("simulated time without the condition")
+          .isLessThan(Duration.ofMinutes(2));
       nodes.forEach(
-          node -> node.getProcess().setClientBacklog(Duration.ofSeconds(hasBacklog.test(node) ? 1 : 0)));
+          node ->
+              node.getProcess()
+                  .setClientBacklog(Duration.ofSeconds(hasBacklog.test(node) ? 1 : 0)));
       sendRequests.run();
       world.runFor(Duration.ofMillis(STEP_MILLIS));
     }

@@ -12,7 +12,8 @@ import java.util.random.RandomGenerator;
  * more, so the queue drains exponentially once more than half of the retries succeed.
  *
  * <p>An overloaded shard serves some calls, and refusing the others takes its capacity. So its
- * retries are throttled: they multiply slowly, and only while all succeed (journal/hot-shard-collapse.md).
+ * retries are throttled: they multiply slowly, and only while all succeed
+ * (journal/hot-shard-collapse.md).
  */
 final class RetryQueue {
   private static final long BACKOFF_NANOS_MIN = 10_000_000;

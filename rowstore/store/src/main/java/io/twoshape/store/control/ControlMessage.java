@@ -1,9 +1,9 @@
 package io.twoshape.store.control;
 
-import io.twoshape.core.codec.Since;
 import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;

@@ -9,7 +9,9 @@ import java.time.Duration;
 public final class HotShardDetector {
   private static final Duration WINDOW = Duration.ofSeconds(1);
 
-  /** Of the rate above which writes queue. A shard with a full queue is served at about that rate. */
+  /**
+   * Of the rate above which writes queue. A shard with a full queue is served at about that rate.
+   */
   private static final double HOT_SHARE = 0.75;
 
   private final EventLoop loop;

@@ -1,11 +1,11 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.raft.RaftHost;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
+import io.twoshape.raft.RaftHost;
 import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;

@@ -50,6 +50,7 @@ public final class WriteScheduler {
   private final class ShardQueue {
     final LoopBudget budget = new LoopBudget(shardRowsPerMilli, loop.nanoTime());
     final Queue<Entry> entries = new ArrayDeque<>();
+    final SustainedRate sustainedRate = new SustainedRate(loop.nanoTime());
     long backlogStartNanos;
   }
 
@@ -65,21 +66,30 @@ public final class WriteScheduler {
     shardChangeNanos = loop.nanoTime();
   }
 
-  /** Records a request of any kind for {@code shard}, which this node leads. */
-  public void recordRequest(int shard, long arrivalNanos) {
+  /** Records a get or scan of a shard that this node leads. */
+  public void recordRead(ServerCall call) {
+    ShardQueue queue = recordRequest(call);
+    queue.sustainedRate.recordRead(queue.entries.isEmpty(), call.arrivalNanos());
+  }
+
+  private ShardQueue recordRequest(ServerCall call) {
+    int shard = call.request().shard();
     if (shard != lastShard) {
       lastShard = shard;
-      shardChangeNanos = Math.max(shardChangeNanos, arrivalNanos);
+      shardChangeNanos = call.arrivalNanos();
     }
+    return queuesByShard.computeIfAbsent(shard, _ -> new ShardQueue());
   }
 
   /** Passes {@code call} to the handler now or later, or returns false if its queue is full. */
   public boolean trySchedule(ServerCall call, int rowCount) {
-    ShardQueue queue = queuesByShard.computeIfAbsent(call.request().shard(), _ -> new ShardQueue());
+    ShardQueue queue = recordRequest(call);
     if (queue.entries.size() == SHARD_CALL_COUNT_MAX
         || (queuedBytes >= QUEUED_BYTES_MAX && !queue.entries.isEmpty())) {
+      queue.sustainedRate.recordRefusal();
       return false;
     }
+    queue.sustainedRate.recordRows(rowCount, queue.entries.isEmpty(), call.arrivalNanos());
     if (queuedBytes >= QUEUED_BYTES_MAX
         || (queue.entries.isEmpty() && queue.budget.tryCharge(rowCount, call.arrivalNanos()))) {
       handler.accept(call);
@@ -117,9 +127,11 @@ public final class WriteScheduler {
     long nowNanos = loop.nanoTime();
     boolean alone = nowNanos - shardChangeNanos >= NEIGHBOR_IDLE_NANOS;
     for (int rowCount = 0; !queue.entries.isEmpty(); ) {
-      // Without neighbors, a shard's backlog must not lower its rate, or it would never end.
+      // A backlog must not lower the shard's rate, or it would never end.
+      int nextRowCount = queue.entries.element().rowCount;
       boolean withinBudget =
-          alone && queue.budget.tryCharge(queue.entries.element().rowCount, nowNanos);
+          (alone || queue.sustainedRate.tryCharge(nextRowCount, nowNanos))
+              && queue.budget.tryCharge(nextRowCount, nowNanos);
       if (!withinBudget && rowCount >= rowCountMax) {
         break;
       }

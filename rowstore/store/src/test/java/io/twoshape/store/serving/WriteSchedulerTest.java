@@ -1,18 +1,20 @@
 package io.twoshape.store.serving;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.twoshape.store.mirror.MirrorMessage;
 import static io.twoshape.store.serving.TestCalls.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
+import io.twoshape.store.mirror.MirrorMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteSchedulerTest {
   private static final int BURST_COUNT = LoopBudget.BURST_MILLIS;
@@ -101,7 +103,7 @@ class WriteSchedulerTest {
   void shardWithABacklogYieldsOnlyToOtherShards(boolean hasNeighbor) {
     int iterationMillis = 10;
     world.runFor(Duration.ofNanos(WriteScheduler.NEIGHBOR_IDLE_NANOS));
-    scheduler.recordRequest(hasNeighbor ? 1 : 0, process.getLoop().nanoTime());
+    scheduler.recordRead(createCall(hasNeighbor ? 1 : 0));
     inputBacklogNanos = WriteScheduler.INPUT_BACKLOG_NANOS_MAX + 1;
     process.setMessageCost(Duration.ofMillis(iterationMillis));
     scheduleWrites(0, BURST_COUNT + 500);
@@ -113,16 +115,47 @@ class WriteSchedulerTest {
     assertThat(scheduler.getBacklogNanos() > 0).as("writes remain queued").isEqualTo(hasNeighbor);
   }
 
+  /** Its own burst of reads leaves it 4 rows in each of the 80 iterations. */
+  @ParameterizedTest
+  @CsvSource({"0, 500", "1, 320"})
+  void shardWithNeighborsKeepsTheRateThatItHadBeforeItsBacklog(
+      int readsPerMilli, int expectedCount) {
+    int iterationMillis = 10;
+    for (int millis = 0; millis < 1100; millis += 2) {
+      scheduleWrites(0, 1);
+      world.runFor(Duration.ofMillis(2));
+    }
+    scheduler.recordRead(createCall(1));
+    inputBacklogNanos = WriteScheduler.INPUT_BACKLOG_NANOS_MAX + 1;
+    process.setMessageCost(Duration.ofMillis(iterationMillis));
+    scheduleWrites(0, BURST_COUNT + 1000);
+    process.getLoop().execute(this::occupyLoop);
+    handledShards.clear();
+
+    for (int millis = 0; millis < 800; millis++) {
+      IntStream.range(0, readsPerMilli).forEach(_ -> scheduler.recordRead(createCall(0)));
+      world.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(handledShards.size())
+        .as("writes in 800 ms, after 500 a second")
+        .isBetween(expectedCount - 20, expectedCount + 20);
+  }
+
   private void occupyLoop() {
-    process
-        .getNetwork()
-        .send(2, MirrorMessage.PROTOCOL, new MirrorMessage.DeferTransfer(0));
+    process.getNetwork().send(2, MirrorMessage.PROTOCOL, new MirrorMessage.DeferTransfer(0));
     process.getLoop().schedule(Duration.ZERO, this::occupyLoop);
   }
 
   private void scheduleWrites(int shard, int count) {
     for (int index = 0; index < count; index++) {
-      assertThat(scheduler.trySchedule(createWrite(shard, 10), 1)).isTrue();
+      assertThat(scheduler.trySchedule(createCall(shard), 1)).isTrue();
     }
+  }
+
+  private ServerCall createCall(int shard) {
+    ServerCall call = createWrite(shard, 10);
+    return new ServerCall(
+        call.client(), call.request(), process.getLoop().nanoTime(), call.origin());
   }
 }

@@ -1,10 +1,10 @@
 package io.twoshape.simulator.cluster;
 
-import io.twoshape.raft.NodeCondition;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
+import io.twoshape.raft.NodeCondition;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.raft.StateMachine;
