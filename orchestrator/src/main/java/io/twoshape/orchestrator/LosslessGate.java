@@ -30,21 +30,22 @@ import org.jspecify.annotations.Nullable;
 final class LosslessGate {
   private static final String NAME = "lossless";
 
-  /** A new leader's gates are closed until the shards report, and a new fence needs a new count. */
-  private static final Duration INHERITED_FENCE_TIMEOUT = Duration.ofSeconds(10);
+  /**
+   * A new fence needs a new count, which can be a scan of the table. So a fence outlasts other gates
+   * that close for less than this, as they do under load and for a new leader.
+   */
+  private static final Duration UNNEEDED_FENCE_TIMEOUT = Duration.ofSeconds(10);
 
   private final LeaderContext context;
   private final ControlState state;
   private final ShardBarrier fenceReported;
-  private final long inheritedFenceId;
-  private final long termStartNanos;
+  private long lastNeededNanos;
 
   LosslessGate(LeaderContext context) {
     this.context = context;
     state = context.state();
     fenceReported = new ShardBarrier(context.getShardCount());
-    inheritedFenceId = state.getWork().lossFenceId();
-    termStartNanos = context.loop().nanoTime();
+    lastNeededNanos = context.loop().nanoTime();
   }
 
   /** Returns whether the primary's {@code status} is the last to report the current fence. */
@@ -105,18 +106,17 @@ final class LosslessGate {
     WorkState work = state.getWork();
     GatedStep step = isCheckRequested() ? nextStep.get() : null;
     // A known loss is refused at once, not after a quiet period that may take an hour.
-    boolean fenceNeeded =
-        step != null && (areOthersOpen(step.gates()) || countLossyRows() > 0 || isFenceInherited());
-    if (fenceNeeded != (work.lossFenceId() != 0)) {
-      return List.of(fenceNeeded ? work.startLossFence() : work.removeLossFence());
+    boolean fenceNeeded = step != null && (areOthersOpen(step.gates()) || countLossyRows() > 0);
+    if (fenceNeeded) {
+      lastNeededNanos = context.loop().nanoTime();
+      return work.lossFenceId() == 0 ? List.of(work.startLossFence()) : List.of();
     }
-    return List.of();
-  }
-
-  private boolean isFenceInherited() {
-    return inheritedFenceId != 0
-        && state.getWork().lossFenceId() == inheritedFenceId
-        && !context.loop().hasElapsed(INHERITED_FENCE_TIMEOUT, termStartNanos);
+    // The count of an earlier fence is void after another verification.
+    boolean keepsFence =
+        step != null
+            && work.verificationId() == 0
+            && !context.loop().hasElapsed(UNNEEDED_FENCE_TIMEOUT, lastNeededNanos);
+    return work.lossFenceId() == 0 || keepsFence ? List.of() : List.of(work.removeLossFence());
   }
 
   private boolean isCheckRequested() {

@@ -11,6 +11,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.Status;
 import java.time.Duration;
@@ -217,6 +218,31 @@ class MigrationTest {
 
     cluster.runForSeconds(10);
     assertThat(store.workOrders.getLast().lossFenceId()).isZero();
+  }
+
+  @Test
+  void lossFenceOutlastsAnotherGateThatClosesBriefly() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.fencesHeld = true;
+    CommandRequest request = cluster.startAttachedCommand(ADVANCE);
+    cluster.waitUntil(() -> store.workOrders.getLast().lossFenceId() != 0);
+    long fenceId = store.workOrders.getLast().lossFenceId();
+
+    for (int round = 0; round < 5; round++) {
+      store.idleTime = Duration.ZERO;
+      cluster.runForSeconds(3);
+      store.idleTime = Duration.ofDays(1);
+      var _ = cluster.startRequest(request);
+      cluster.runForSeconds(1);
+      assertThat(store.workOrders.getLast().lossFenceId()).isEqualTo(fenceId);
+    }
+
+    store.idleTime = Duration.ZERO;
+    cluster.runForSeconds(6);
+    var _ = cluster.startRequest(request);
+    cluster.runForSeconds(6);
+    assertThat(store.workOrders.getLast().lossFenceId()).isZero();
+    assertThat(cluster.submitRequest(request)).isInstanceOf(CommandResult.Waiting.class);
   }
 
   @Test
