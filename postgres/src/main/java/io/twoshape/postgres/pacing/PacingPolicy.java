@@ -104,7 +104,11 @@ final class PacingPolicy {
     long slowCount = samplesMillis.stream().filter(each -> each > latencyMillisMax).count();
     double headroom =
         slowCount < SLOW_COUNT_MIN ? 1 : latencyMillisMax / computePercentile(samplesMillis);
-    double levelMin = headroom * BACKLOG_FACTOR < 1 ? LEVEL_MIN : Math.min(level, USUAL_LEVEL_MIN);
+    // A wait that the work does not cause can last, and must not keep a past backlog's level.
+    double levelMin =
+        headroom * BACKLOG_FACTOR < 1
+            ? LEVEL_MIN
+            : Math.min(level * INCREASE_FACTOR, USUAL_LEVEL_MIN);
     if (poolWaitMillis > POOL_WAIT_MILLIS_MAX || (isLagging && lagMillis > lastLagMillis)) {
       level *= DECREASE_FACTOR_MIN;
     } else if (headroom < 1) {

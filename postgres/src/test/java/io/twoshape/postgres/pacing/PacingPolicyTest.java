@@ -111,6 +111,19 @@ final class PacingPolicyTest {
     assertThat(policy.getLevel()).isEqualTo(PacingPolicy.USUAL_LEVEL_MIN);
   }
 
+  @Test
+  void queueInAPoolerDoesNotKeepTheLevelOfAPastBacklog() {
+    Random random = new Random(1);
+    policy.addBaseline(drawLatencies(random, 1, 1000));
+    runWindows(random, 20);
+    assertThat(policy.getLevel()).isEqualTo(PacingPolicy.LEVEL_MIN);
+    for (int window = 0; window < 10; window++) {
+      policy.addSamples(drawLatencies(random, 0.5, 200));
+      policy.adjustLevel(0, 15);
+    }
+    assertThat(policy.getLevel()).isEqualTo(PacingPolicy.USUAL_LEVEL_MIN);
+  }
+
   private void runWindows(Random random, double meanMillis) {
     for (int window = 0; window < 20; window++) {
       policy.addSamples(drawLatencies(random, meanMillis, 200));
