@@ -31,8 +31,8 @@ final class LosslessGate {
   private static final String NAME = "lossless";
 
   /**
-   * A new fence needs a new count, which can be a scan of the table. So a fence outlasts other gates
-   * that close for less than this, as they do under load and for a new leader.
+   * A new fence needs a new count, which can be a scan of the table. So a fence outlasts other
+   * gates that close for less than this, as they do under load and for a new leader.
    */
   private static final Duration UNNEEDED_FENCE_TIMEOUT = Duration.ofSeconds(10);
 

@@ -56,6 +56,8 @@ public final class BulkJobs {
                 bulkWorker.getProgress().attempt(),
                 bulkWorker.getProgress().scanned()));
     scheduler.addJob(new QueueVacuum(term, queueWorker::getRemovedCount), List::of);
+    scheduler.addJob(
+        new ConversionVacuum(term, bulkWorker::findConversionScan), bulkWorker::findConversionScan);
     scheduler.addJob(reverification, this::getReverificationInputs);
     scheduler.addJob(new RollbackRepairWorker(term), () -> assignment);
     objectBuilder = new ObjectBuilder(term, () -> assignment);

@@ -20,6 +20,7 @@ import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -42,6 +43,7 @@ final class BulkWorker extends Reconciler {
   private volatile long rewriteId;
   private volatile ShardStatus.Verification verification = ShardStatus.Verification.NONE;
   private volatile ShardStatus.Loss fencedLoss = ShardStatus.Loss.NONE;
+  private volatile ConversionVacuum.@Nullable Scan conversionScan;
   private long nextRoundNanos = System.nanoTime();
   private @Nullable RangeWorkers<RowConverter.Counts> conversionWorkers;
   private @Nullable VerificationRun run;
@@ -65,6 +67,11 @@ final class BulkWorker extends Reconciler {
 
   Progress getProgress() {
     return progress;
+  }
+
+  /** Returns the table that is being converted. */
+  Optional<ConversionVacuum.Scan> findConversionScan() {
+    return Optional.ofNullable(conversionScan);
   }
 
   ShardStatus.Work getStatus() {
@@ -105,6 +112,7 @@ final class BulkWorker extends Reconciler {
     if (delay.equals(IDLE_DELAY)) {
       closeSessions();
       conversionWorkers = null;
+      conversionScan = null;
     }
     return delay;
   }
@@ -220,6 +228,8 @@ final class BulkWorker extends Reconciler {
       storeRound(orders, List.of(), 0, 0);
       return 0;
     }
+    conversionScan =
+        new ConversionVacuum.Scan(current.stored().quoteName(), progress.scannedCount());
     DirectConverter converter = new DirectConverter(current, new RowConverter(current, fence));
     double rateMax = orders.work().rowsPerSecondMax();
     if (conversionWorkers == null) {
@@ -254,6 +264,7 @@ final class BulkWorker extends Reconciler {
     if (lastKey.isEmpty()) {
       // The next table's rows have another size.
       conversionWorkers = null;
+      conversionScan = null;
     }
     getSession(orders.epoch().primarySite())
         .execute(
