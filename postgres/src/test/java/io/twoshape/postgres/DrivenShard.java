@@ -42,7 +42,9 @@ import org.slf4j.LoggerFactory;
 /** One shard on two real servers, whose driver a test calls as the orchestrator would. */
 final class DrivenShard implements AutoCloseable {
   static final Duration LOST_TIMEOUT = Duration.ofSeconds(1);
-  static final Duration DRAIN_TIMEOUT = Duration.ofMillis(800);
+
+  /** It gives routers the driver's longest timeout, because a test fails if its seal is refused. */
+  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(4);
 
   /** Takes effect with the next term. */
   volatile Duration drainTimeout = DRAIN_TIMEOUT;
