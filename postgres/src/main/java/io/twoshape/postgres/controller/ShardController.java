@@ -215,6 +215,8 @@ public final class ShardController {
     // A standby that is detached may have stopped answering in the middle of a statement.
     if (oldOrders.epoch().replicating() && !newOrders.epoch().replicating()) {
       cancelStepsAt(newOrders.epoch().primarySite().getOther(), Duration.ZERO);
+      // The move ends with its next step, and the current one may not have reached the standby yet.
+      streamSetup.cancelStep();
     }
     scheduler.wakeUp();
   }
