@@ -20,3 +20,23 @@ Three full runs in a row each failed one to three of about 860 tests on PostgreS
 - Awaitility no longer blames another thread's uncaught exception on a waiting test.
 - A test fails if the driver logs a `NullPointerException`, a syntax error or a refused signal, even if its retry succeeds. The first run with that check found [another race](postgres-dropped-object-in-check.md).
 - A failed test saves the end of its servers' logs, which `run-tests` prints after the assertion.
+
+## A search with stalls and delays
+
+A fourth run failed in [a test that needed a slow machine](benchmark-timeout-test-needed-a-slow-machine.md). The tests then ran on 8 overloaded cores, while a script stopped some or all of their JVMs, servers and PgBouncers for 0.3 to 1.5 s every few seconds. Some runs also delayed the driver's statements by up to 800 ms. Others delayed the test's by up to 900 ms, which imitates a faster driver.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `MoveStreamIT` | The product | [A setup step outlived a rollback](postgres-setup-step-outlives-a-rollback.md) |
+| `PostgresMonitoringIT` | A stall started an election, and the browser logged the dashboard's correct 503 | It and `MonitoringIT` have one control voter, and still permit no logged error |
+| `TwoTierRouteIT`, twice | A stalled router missed its 400 ms, and the source correctly refused the seal | `DrivenShard` gives routers the driver's longest timeout, 2 s. A refused seal still fails the test |
+
+Reading found three more, which were not reproduced:
+
+- A test's session had the driver's `idle_in_transaction_session_timeout` of 10 s, after which it lost the lock that ordered the test's steps.
+- `PostgresIT` read the files of running nodes, which can delete one meanwhile.
+- `PostgresPromotionIT` read the leader before it knew that the first leader had been killed.
+
+Two checks remain sensitive to a stall inside a seal, because that is what they measure: `PgbenchIT`, whose transaction a seal ends after 250 ms, and the smoke scenario's limit of 2 s on a write pause. Both run alone.
+
+`run-tests` now ends with one line for each failure, because CI keeps only the end of its output.
