@@ -22,7 +22,8 @@ public final class LoginLimiter {
 
   private record Key(String clusterId, List<DatabaseUrl.Address> addresses) {}
 
-  static final int PERMIT_COUNT = 4;
+  /** A login across a 30 ms link takes over 0.2 s, so 4 would slow the copy of small shards. */
+  static final int PERMIT_COUNT = 16;
 
   /** Logins that hang at one database must not keep the server's other databases from theirs. */
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(2);
