@@ -147,21 +147,19 @@ public final class HeartbeatWriter extends Reconciler {
       closeSessions();
       return IDLE_DELAY;
     }
-    // A seal writes a heartbeat of its own, after the last commit.
-    boolean followsCommits = isPrimary && !orders.epoch().sealed();
     if (System.nanoTime() - dueNanos >= 0 || lastWritten.refreshId() != orders.refreshId()) {
       writeHeartbeat(orders.refreshId(), isPrimary);
-    } else if (followsCommits) {
+    } else if (isPrimary) {
       return awaitCommit();
     } else if (peer.get().computePendingMillis() >= POLL_MILLIS_MIN) {
       getSession(site)
           .queryRows(
               "SELECT number, twoshape.has_pending_audit() FROM twoshape.heartbeats WHERE site <> ?",
-              row -> new Receipt(row.getLong(1), !isPrimary && row.getBoolean(2)),
+              row -> new Receipt(row.getLong(1), row.getBoolean(2)),
               site.toString())
           .forEach(peer.get()::confirmHeartbeat);
     }
-    long delayNanos = followsCommits ? INTERVAL_MIN.toNanos() : dueNanos - System.nanoTime();
+    long delayNanos = isPrimary ? INTERVAL_MIN.toNanos() : dueNanos - System.nanoTime();
     if (peer.get().hasPendingHeartbeat()) {
       // The measured lag exceeds the true one by an eighth at most.
       long pollMillis =
