@@ -30,6 +30,7 @@ public final class ConversionVacuum extends Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(ConversionVacuum.class);
   private static final int ROW_COUNT_MIN = 100_000;
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CONNECTION_RETRY_DELAY = Duration.ofSeconds(5);
 
   /**
    * Only reads and further writes are throttled, because a vacuum that falls behind the checkpoints
@@ -72,14 +73,20 @@ public final class ConversionVacuum extends Reconciler {
     if (breakNanos > 0) {
       return Duration.ofNanos(breakNanos);
     }
-    vacuumedCount = current.convertedCount();
+    Site site = orders.epoch().primarySite();
     Stopwatch vacuumTime = Stopwatch.createStarted();
     try {
-      vacuumTable(orders.epoch().primarySite(), current.tableName());
+      if (getSession(site).queryLong("SELECT twoshape.count_spare_connections()") < 1) {
+        closeSessions();
+        dueNanos = System.nanoTime() + CONNECTION_RETRY_DELAY.toNanos();
+        return CONNECTION_RETRY_DELAY;
+      }
+      vacuumTable(site, current.tableName());
     } catch (DatabaseException e) {
       // The conversion does not depend on it, and reports a lost table or connection itself.
       LOG.debug("the vacuum of table {} has ended early", current.tableName(), e);
     }
+    vacuumedCount = current.convertedCount();
     // Each vacuum reads all indexes, so a break of the same length follows it.
     dueNanos = System.nanoTime() + vacuumTime.elapsed().toNanos();
     return IDLE_DELAY;
@@ -87,7 +94,6 @@ public final class ConversionVacuum extends Reconciler {
 
   private void vacuumTable(Site site, String tableName) throws InterruptedException {
     SqlSession monitor = getSession(site);
-    monitor.connect();
     try (SqlSession session = term.createSession(site, Duration.ZERO)) {
       long processId = session.queryLong(SETTINGS + "SELECT pg_backend_pid()");
       CountDownLatch ended = new CountDownLatch(1);
