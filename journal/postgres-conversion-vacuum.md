@@ -43,6 +43,7 @@ A vacuum that keeps up then hardly sleeps, and one that does not is no faster th
 | The chosen one | 2,104 | 648 | 250 | 3,002 | 96 |
 
 **Each run with a vacuum converted more slowly than the run without.** In that pair, the pacer's level followed the steal time of 1 to 19%, and it was already low before the first vacuum in the others. But a cost of the vacuum is not excluded.
+Without clients and the pacer, it cost no time: `time-bulk-work` converted 138,000 and 153,000 rows/s with it, and 121,000 and 152,000 without, in alternating runs.
 
 | Not built | Why |
 | --- | --- |
@@ -56,7 +57,7 @@ A vacuum that keeps up then hardly sleeps, and one that does not is no faster th
 A vacuum's lock blocks DDL, and clients queue behind that DDL. PostgreSQL cancels only autovacuum for it. So a second session looks for a waiter every 100 ms, and cancels the vacuum.
 It also does so when the conversion ends or pauses, so no such vacuum runs in a cutover. The gate `table-lock` ignores it. `ConversionVacuumIT` tests the cancellation and the gate.
 
-**Costs.** Two more connections at the primary, and up to half of a core, because each vacuum reads all indexes. If the control node freezes, its vacuum runs to its end or until the next worker ends its sessions.
+**Costs.** Two more connections at the primary while it has spare ones, and up to half of a core, because each vacuum reads all indexes. If the control node freezes, its vacuum runs to its end or until the next worker ends its sessions.
 
 ## What stands in the way
 

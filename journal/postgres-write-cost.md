@@ -54,3 +54,9 @@ The key has a trigger of its own. In the main trigger's column list, `DROP COLUM
 - During a site move, each write also runs the fence's statement trigger, whose query of the replication origins guards against lost rows. It added 8 to 20 µs to an update of another column. That is then 0.5 to 0.6 times pgroll's in five runs, and was 0.6 to 0.8 times in three earlier ones. An address write is 1.0 to 1.15 times.
 - With `access: view`, an address write is still up to 1.5 times pgroll's. It also passes the guards that tell an update of the view from one of the table, and two of them need `WHEN`.
 - A read of the view takes about 1.4 times a plain table's, and twice as much unprepared. It expands two views, and checks for a replaced table and an old snapshot. `access: table` has no such cost.
+
+## The guards of 0.5.0
+
+[Performance](../docs/performance.md#statements) compares 01882057 with 3b725d99. An update of all fields of the new address rose from 55 to 80 µs. It now fires 12 row triggers in place of 4, and six of them each remove one field's mark.
+That is about 3 µs for each further trigger, and PostgreSQL has no other way to tell which columns a statement assigns. At 470 such writes a second, the difference is 1% of a core, so nothing was changed.
+From contract until cleanup, `down`, the stamp and its constraint add 25 to 30 µs to a write of the address.
