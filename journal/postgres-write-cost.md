@@ -60,3 +60,5 @@ The key has a trigger of its own. In the main trigger's column list, `DROP COLUM
 [Performance](../docs/performance.md#statements) compares 01882057 with 3b725d99. An update of all fields of the new address rose from 55 to 80 µs. It now fires 12 row triggers in place of 4, and six of them each remove one field's mark.
 That is about 3 µs for each further trigger, and PostgreSQL has no other way to tell which columns a statement assigns. At 470 such writes a second, the difference is 1% of a core, so nothing was changed.
 From contract until cleanup, `down`, the stamp and its constraint add 25 to 30 µs to a write of the address.
+
+In one conversion of 100,000 rows on a loaded machine, the check for serializable clients took 0.3 ms per batch, beside 72 ms for the batch's update. The query of the foreign keys took about 5 ms and ran 8 times. Each is under 1% of the updates' time.
