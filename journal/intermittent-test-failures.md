@@ -29,7 +29,7 @@ A fourth run failed in [a test that needed a slow machine](benchmark-timeout-tes
 | --- | --- | --- |
 | `MoveStreamIT` | The product | [A setup step outlived a rollback](postgres-setup-step-outlives-a-rollback.md) |
 | `PostgresMonitoringIT` | A stall started an election, and the browser logged the dashboard's correct 503 | It and `MonitoringIT` have one control voter, and still permit no logged error |
-| `TwoTierRouteIT`, twice | A stalled router missed its 400 ms, and the source correctly refused the seal | `DrivenShard` gives routers the driver's longest timeout, 2 s. A refused seal still fails the test |
+| `TwoTierRouteIT`, twice | A stalled router missed its 400 ms, and the source correctly refused the seal | That class and one test of `RouterAcknowledgementIT` give routers the driver's longest timeout, 2 s, and a refused seal still fails them. `PgbenchIT`, which runs alone, checks the default timeout. A first version changed every test, and a reviewer pointed out that none would then notice a slow router |
 
 Reading found three more, which were not reproduced:
 

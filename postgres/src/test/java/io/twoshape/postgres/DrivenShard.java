@@ -42,9 +42,7 @@ import org.slf4j.LoggerFactory;
 /** One shard on two real servers, whose driver a test calls as the orchestrator would. */
 final class DrivenShard implements AutoCloseable {
   static final Duration LOST_TIMEOUT = Duration.ofSeconds(1);
-
-  /** It gives routers the driver's longest timeout, because a test fails if its seal is refused. */
-  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(4);
+  static final Duration DRAIN_TIMEOUT = Duration.ofMillis(800);
 
   /** Takes effect with the next term. */
   volatile Duration drainTimeout = DRAIN_TIMEOUT;
@@ -137,6 +135,15 @@ final class DrivenShard implements AutoCloseable {
 
   long getTerm() {
     return term;
+  }
+
+  /**
+   * Starts a term that waits for routers as long as the driver can. A refused seal fails a test,
+   * and a stalled router rightly causes one.
+   */
+  void useLongestRouterTimeout() {
+    drainTimeout = Duration.ofSeconds(4);
+    startNextTerm();
   }
 
   void endTerm() {

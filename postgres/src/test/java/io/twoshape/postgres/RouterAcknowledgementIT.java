@@ -70,6 +70,7 @@ final class RouterAcknowledgementIT {
 
   @Test
   void applicationCannotSendTheRouterAnEvent() throws Exception {
+    shard.useLongestRouterTimeout();
     try (PoolRouter _ = pooler.startRouter(shard.shard);
         RecordedWriters writers = new RecordedWriters(pooler.createUrl("shard0", "app"))) {
       move.prepareCutover();

@@ -59,6 +59,7 @@ final class TwoTierRouteIT {
   private int linkPoolSize = 3;
 
   TwoTierRouteIT() throws Exception {
+    shard.useLongestRouterTimeout();
     shard.createTables(MoveFixture.NOTES);
   }
 
