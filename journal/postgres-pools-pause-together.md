@@ -24,7 +24,7 @@ No pool resumes before the last shard has drained, so the first group's clients 
 
 An abort ends the wait at once, so that it delays no `RESUME`.
 
-**A wrong guess** was that the limit of one connection makes two roles evict each other's connections, so that a pool always has a login in progress. PgBouncer's source allows it, but its log had no eviction in 17 seals.
+**A wrong guess** was that the limit of one connection makes two roles evict each other's connections, so that a pool always has a login in progress. PgBouncer's source allows it, but its log had no eviction in 16 seals.
 
 ## Measurement
 
@@ -41,7 +41,7 @@ The old build's run had the most steal time, so the pauses overstate the gain. E
 
 ## The wait for routers
 
-Four runs of 3b725d99 with stalled processes or too few cores had 43 seals, of which 22 aborted. In 21, a router had not acknowledged in time: 16 times in 400 ms at the front, and 5 times in 300 ms beside the target.
+Four runs of 3b725d99 with stalled processes or too few cores had 39 seals, of which 22 aborted. In 21, a router had not acknowledged in time: 16 times in 400 ms at the front, and 5 times in 300 ms beside the target.
 A router may give transactions across the link 220 ms, so a `PAUSE` that came 170 ms late aborted the attempt. The timeouts are now 600 and 450 ms. That covers the new wait, and leaves 200 ms of the drain timeout for the rest of the seal.
 The cost is that an attempt with a dead router pauses the other routers' clients for 200 ms longer.
 
