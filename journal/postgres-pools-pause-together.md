@@ -52,6 +52,7 @@ The cost is that an attempt with a dead router pauses the other routers' clients
 The gate `route` already held a cutover for a queue that had lasted a second. But that needs two or three samples and a report, so it took up to 3 s, and a retry may seal after 2 s.
 A pool now counts as queued from its pause until a sample shows no client that has waited for 100 ms. The gate is thus closed until there is evidence, also while PgBouncer is too slow to answer.
 Samples and reports come once a second, so this adds little to the 2 s between two seals. A queue inside the clients stays invisible, and `--force` passes the gate.
+With a PgBouncer that ran for a quarter of the time, the tester's case then had five seals, and no write waited through two. None of those attempts completed.
 
 **Tests.** `PauseBatchTest`, `PoolRouteIT.poolPausesOnlyAfterItsDelayIfAnotherShardAnnouncesNoSeal` and `PoolerIT.queueOfAPauseIsABacklogUntilItsClientsAreServed`.
 
@@ -63,4 +64,6 @@ Samples and reports come once a second, so this adds little to the 2 s between t
   They keep their front connections until that PgBouncer refuses them, which takes one priming login each, and the shard's pool at the new site has no room meanwhile. A freeze of 3 s thus paused writes for 3,959 ms, with 127 repeated requests in the whole run.
   Waiting longer would lengthen every pause of an application with long transactions. `KILL` of the link pool would hide the outcome of commits whose answer is on its way.
   The source could tell the two apart, by comparing a count in the acknowledgement with its own sessions. That was not built.
+- **Pools resume in groups on the way back,** as their databases open, and each later group's console commands wait behind the first one's logins. With 32 shards, SCRAM and a load average over 100, the last pool resumed 205 to 543 ms after the first.
+- **Two routers can lose an update of their file** between one's write and its `RELOAD`, as an independent tester found. `RESUME` is in the same packet, so the pool leads to the closed site until the router's check. That is not fixed.
 - **`postgres-local`** has one shard per router, so the common pause gains nothing there. Its cost is [the exit and start of 72 backends per shard](postgres-pause-profile.md#one-busy-shard).
