@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -16,8 +15,6 @@ import org.junit.jupiter.api.Test;
 final class SynchronousReplicaIT {
   /** A heartbeat's lag changes by the opposite of its shift, whatever the machine's speed. */
   private static final String LATER = "-1 hour";
-
-  private static final String EARLIER = "1 hour";
 
   @AutoClose private final TestServer serverB = TestServer.create();
   private final DrivenShard shard = new DrivenShard(TestServer.getShared(Site.A), serverB);
@@ -46,7 +43,6 @@ final class SynchronousReplicaIT {
                 .equals(List.of("on")));
     move.endTerm();
     recordCommitModes();
-    resetWorkerState();
   }
 
   @AfterEach
@@ -59,25 +55,8 @@ final class SynchronousReplicaIT {
   }
 
   @Test
-  void workerWaitsOnlyAtHeartbeatsWhileItCatchesUp() {
-    assertThat(sendHeartbeats(LATER, EARLIER)).as("one stall").containsExactly("on", "on");
-    assertThat(sendHeartbeats(LATER, LATER, LATER, LATER, EARLIER, EARLIER, LATER))
-        .as("a growing lag, and its decline")
-        .containsExactly("on", "on", "off", "off", "off", "off", "on");
-    assertThat(sendHeartbeats(LATER, LATER, EARLIER, LATER))
-        .as("a lag that grows again at once")
-        .containsExactly("on", "off", "off", "off");
-    resetWorkerState();
-    assertThat(
-            shard.queryAsAdmin(
-                Site.B, "SELECT DISTINCT mode FROM commit_modes WHERE table_name = 'heartbeats'"))
-        .containsExactly("on");
-  }
-
-  @Test
-  @ExpectedFailure("the slot has passed a commit that the replica lacks")
   void slotStaysBehindTheReplicaWhileTheWorkerCatchesUp() throws Exception {
-    var _ = sendHeartbeats(LATER, LATER, LATER);
+    assertThat(sendHeartbeats(LATER, LATER, LATER)).containsExactly("on", "on", "on");
     stopReplica();
     move.runSql(Site.A, "app", "INSERT INTO notes VALUES (0)");
     String slotQuery =
@@ -108,7 +87,7 @@ final class SynchronousReplicaIT {
     move.runSql(Site.B, "admin", "SELECT pg_reload_conf()");
   }
 
-  /** These triggers fire last, so they read the setting with which their transaction commits. */
+  /** This trigger fires last, so it reads the setting with which its transaction commits. */
   private void recordCommitModes() {
     move.runSql(
         Site.B,
@@ -120,23 +99,10 @@ final class SynchronousReplicaIT {
           RETURN NULL;
         END $$;
         CREATE TRIGGER zz AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION record_mode();
-        CREATE TRIGGER zz AFTER UPDATE ON twoshape.heartbeats FOR EACH ROW EXECUTE FUNCTION record_mode();
-        ALTER TABLE notes ENABLE REPLICA TRIGGER zz; ALTER TABLE twoshape.heartbeats ENABLE REPLICA TRIGGER zz
+        ALTER TABLE notes ENABLE REPLICA TRIGGER zz
         """);
     move.runSql(
         Site.A, "admin", "ALTER TABLE twoshape.heartbeats DISABLE TRIGGER carry_primary_state");
-  }
-
-  /** Sends more heartbeats than any earlier lag affects, and requires that the worker waits. */
-  private void resetWorkerState() {
-    move.runSql(
-        Site.A,
-        "admin",
-        """
-        DO $$ BEGIN FOR i IN 1..550 LOOP %s; %s; END LOOP; END $$
-        """
-            .formatted(formatHeartbeat(EARLIER), formatHeartbeat(LATER)));
-    assertThat(sendHeartbeats(EARLIER)).containsExactly("on");
   }
 
   private static String formatHeartbeat(String timeShift) {

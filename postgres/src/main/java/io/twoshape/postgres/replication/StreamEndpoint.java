@@ -138,10 +138,7 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
             + ")");
   }
 
-  /**
-   * Otherwise the other site's slot would advance past what a synchronous replica has. See also
-   * twoshape.select_commit_mode().
-   */
+  /** Otherwise the other site's slot would advance past what a synchronous replica has. */
   void matchSynchronousCommit() {
     session
         .queryTexts(

@@ -312,9 +312,9 @@ public final class StreamSetup extends Reconciler {
     if (reversed) {
       getConnection(epoch.primarySite(), copyId, true)
           .updateSubscription(getPrimary(epoch), getStandby(epoch));
-      // A copy's backlog has no heartbeats, without which a synchronous worker may never catch up.
-      matchSynchronousCommit(epoch);
     }
+    getPrimary(epoch).matchSynchronousCommit();
+    getStandby(epoch).matchSynchronousCommit();
     getPrimary(epoch).matchSubscriptionRole();
     getStandby(epoch).matchSubscriptionRole();
     adaptTables(
@@ -352,9 +352,6 @@ public final class StreamSetup extends Reconciler {
       isCopyFinished = true;
     }
     extendReverseStream(epoch, reversed);
-    if (!reversed) {
-      matchSynchronousCommit(epoch);
-    }
     new HeartbeatSubscription(getPrimary(epoch), getStandby(epoch), epoch.primarySite().getOther())
         .selectHeartbeats();
     for (Site site : Site.values()) {
@@ -374,11 +371,6 @@ public final class StreamSetup extends Reconciler {
               getSession(epoch.primarySite()), () -> copyNewTables(epoch, work));
     }
     MovedTable.releaseNames(standby, epoch);
-  }
-
-  private void matchSynchronousCommit(Epoch epoch) {
-    getPrimary(epoch).matchSynchronousCommit();
-    getStandby(epoch).matchSynchronousCommit();
   }
 
   private Optional<String> findLostCommits(Epoch epoch) {

@@ -12,41 +12,6 @@ CREATE OR REPLACE TRIGGER record_gap AFTER UPDATE ON twoshape.heartbeats
 FOR EACH ROW WHEN (NEW.number <> OLD.number + 1) EXECUTE FUNCTION twoshape.record_gap();
 ALTER TABLE twoshape.heartbeats ENABLE REPLICA TRIGGER record_gap;
 
--- An apply worker commits one transaction at a time, so a synchronous replica caps its rate. A worker that falls behind
--- waits for the replica only at each heartbeat, until it has caught up. See journal/postgres-synchronous-replica-caps-stream.md.
-CREATE OR REPLACE FUNCTION twoshape.select_commit_mode() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-  backlog_max constant interval := '100 ms';
-  -- Each difference is by one site's clock. The factor allows for their drift.
-  lag_change constant interval := NEW.store_time - OLD.store_time - (NEW.write_time - OLD.write_time) * 1.001;
-  -- One stall or large transaction does not show that the rate is too low.
-  backlog constant interval := greatest(
-    '0', coalesce(current_setting('twoshape.backlog', true)::interval, '0') + least(coalesce(lag_change, '0'), backlog_max / 2));
-  is_asynchronous constant boolean := current_setting('synchronous_commit') = 'off';
-  -- The last heartbeat after which the worker does not wait.
-  last_number bigint := nullif(current_setting('twoshape.asynchronous_heartbeat', true), '');
-BEGIN
-  IF backlog > backlog_max AND NOT is_asynchronous AND NEW.number <= last_number + 50 THEN
-    -- The load is steady, and the lag of each further attempt would close a cutover's gate.
-    last_number := NEW.number + 1000;
-  ELSIF backlog > backlog_max OR is_asynchronous AND lag_change < '0' THEN
-    last_number := greatest(last_number, NEW.number);
-  END IF;
-  PERFORM set_config('twoshape.backlog', least(backlog, backlog_max)::text, false),
-    set_config('twoshape.asynchronous_heartbeat', concat(last_number), false);
-  IF NEW.number <= last_number THEN
-    SET synchronous_commit = off;
-    SET LOCAL synchronous_commit = DEFAULT;
-  ELSE
-    RESET synchronous_commit;
-  END IF;
-  RETURN NULL;
-END $$;
-CREATE OR REPLACE TRIGGER select_commit_mode AFTER UPDATE ON twoshape.heartbeats
-FOR EACH ROW WHEN (current_setting('synchronous_standby_names') <> '' AND NEW.number <> OLD.number AND twoshape.is_apply_worker())
-EXECUTE FUNCTION twoshape.select_commit_mode();
-ALTER TABLE twoshape.heartbeats ENABLE REPLICA TRIGGER select_commit_mode;
-
 -- A dump or a template can replace a database while its server keeps running. Each changes one of these ids.
 CREATE OR REPLACE FUNCTION twoshape.identify_database(timeline text) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT concat_ws(' ', timeline, oid, to_regclass('twoshape.control')::oid) FROM pg_database
