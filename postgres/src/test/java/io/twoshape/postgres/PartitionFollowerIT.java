@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.DatabaseException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -181,7 +182,12 @@ final class PartitionFollowerIT {
     shard.waitUntil(
         () -> {
           try {
-            return shard.queryAsAdmin(Site.A, query).equals(shard.queryAsAdmin(Site.B, query));
+            List<String> expected = shard.queryAsAdmin(Site.A, query);
+            // The function's snapshot is newer, so one read can show an unconfirmed rename without
+            // its former_name.
+            return Stream.generate(() -> shard.queryAsAdmin(Site.B, query))
+                .limit(2)
+                .allMatch(expected::equals);
           } catch (DatabaseException e) {
             // The standby has dropped a table during the query.
             assertThat(e).hasMessageContaining("could not open relation");
