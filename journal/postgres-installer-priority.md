@@ -19,7 +19,7 @@ A server that stalled for 400 ms got one or two further sessions per shard, each
 | The leader acted on a probe that had timed out, although the database had meanwhile answered its installer | It drops such databases, before it asks the voters and before it hands over |
 | After 500 ms without a leader, six nodes each logged in to every database | They wait for 3 s after a seal or its decision |
 
-Two things still run in a pause. Heartbeats do, because a promotion's preview relies on them, but the source no longer follows each commit while it is sealed.
+Two things still run in a pause. Heartbeats do, because a promotion's preview relies on them.
 The auditor runs if an audit is pending or the drain is late, since the drain waits for it.
 
 ## Measurements
@@ -49,6 +49,15 @@ The middle column has the first table's changes, without the other entry's.
 | Stalls: terms that no move of the voters explains | 1 | 2 | 0 |
 | Stalls: aborted seals | 0 | 2 | 1 |
 
+Four further runs without stalls alternated the old version and the final one:
+
+| | Before | After |
+| --- | --- | --- |
+| Median pause, ms | 628; 590 | 595; 608 |
+| Worst pause, ms | 681; 710 | 681; 660 |
+| That CPU time, ms per shard | 98; 92 | 88; 85 |
+| The step to read-flip, s | 11.3; 11.4 | 11.8; 12.3 |
+
 No request failed in any run. **So the changes shorten the pause with a failed leader, and leave the others as they were.** They were not timed one by one.
 
 ## What stands in the way
@@ -64,10 +73,10 @@ No request failed in any run. **So the changes shorten the pause with a failed l
 ## Wrong guesses
 
 - The polls were expected to be a large part of the pause's CPU time. The earlier profile had counted them together with the seal.
-- The heartbeats' change in a seal saved nothing that the profile could show.
+- In 6f17dc15, heartbeats did not follow the source's commits during a seal. That saved nothing that the profile could show, and delayed the drain's audit, so it was undone.
 - The limit was 4 logins at first. A copy needs 17 per shard at the remote site, at over 0.2 s each, so the step to read-flip took 10.7 to 15.3 s in four runs, instead of 9.9 and 10.7.
 
 **Costs.** Refinement and the checks resume up to 3 s after a slow cutover. A database that is down delays a new term's other work by 2 s. A poll that waits for a lock delays the shard's other polls by 1.2 s, once.
 
 **Tests.** `InstallerPriorityTest`, `StartDelaysTest`, `ShardControllerIT.termThatInheritsASealLogsInOnlyItsInstallers`, `LoginLimiterTest`, `SessionPoolTest`, and two cases of `AccessMonitorTest`.
-No test covers the installer's two delays, the probe's single login, or the heartbeats' change.
+No test covers the installer's two delays, or the probe's single login.

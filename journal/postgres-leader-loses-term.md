@@ -16,7 +16,8 @@
 A node builds one unused controller when it starts, and a new PostgreSQL cluster has an `election_timeout_ms` of 500.
 A new term aborts a seal and replaces every session, which takes longer than such a stall. A leader whose process dies is still replaced at once, because its connections close.
 
-Four runs before this had 0, 1, 2 and 4 terms that no move of the voters explains, the last two under stalls. The two runs after it had none, one of them under stalls of up to 300 ms.
+Four runs before this had 0, 1, 2 and 4 terms that no move of the voters explains, the last two under stalls. Five runs after it had one in all, and the run under stalls of up to 300 ms had none.
+That one came 2.5 s into the term after a cutover, with no long safepoint, and **was not traced**. Two further runs of the old version also had one in all.
 The two changes were not measured apart.
 
 **Cost.** A node starts 0.2 s later. A frozen leader is replaced 240 ms later, and [the pause was still shorter](postgres-installer-priority.md#measurements) in three of four cases. An existing cluster keeps its setting.
