@@ -39,6 +39,8 @@ A pool of 10 then serves about 45 requests/s. Four fifths of the clients have on
 | `reserve_pool_size = 20` with `reserve_pool_timeout = 1` | The median shard's longest wait fell from 9 to 2.5 s. The hottest key was served at 8.5 a second, so its queue still grew. Most of a queue is inside the clients, where PgBouncer cannot see it |
 | 10 backends per role instead of 2 | The waiting clients beside the databases fell from 60 to under 1. The front pools kept 150 to 210, and the hottest shard did not recover |
 
+Larger pools at both ends together were not tried, so the hottest row's lock is not excluded as the next limit.
+
 ## Wrong guesses
 
 - **A saturated PgBouncer.** With 64 shards the front one ran for 22 to 30% of the time, and waited for a core for 21 to 54%. That wait adds to each request's time, but the thread was never fully busy.
