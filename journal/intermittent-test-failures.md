@@ -29,7 +29,7 @@ A fourth run failed in [a test that needed a slow machine](benchmark-timeout-tes
 | --- | --- | --- |
 | `MoveStreamIT` | The product | [A setup step outlived a rollback](postgres-setup-step-outlives-a-rollback.md) |
 | `PostgresMonitoringIT` | A stall started an election, and the browser logged the dashboard's correct 503 | It and `MonitoringIT` have one control voter, and still permit no logged error |
-| `TwoTierRouteIT`, twice | A stalled router missed its 400 ms, and the source correctly refused the seal | That class and one test of `RouterAcknowledgementIT` give routers the driver's longest timeout, 2 s, and a refused seal still fails them. `PgbenchIT`, which runs alone, checks the default timeout. A first version changed every test, and a reviewer pointed out that none would then notice a slow router |
+| `TwoTierRouteIT`, twice | A stalled router missed its 400 ms, and the source correctly refused the seal | The test is unchanged, and the driver's default is now 600 ms, so a longer stall still fails it. A timeout of 2 s for these tests (8a5dea40) was undone, because it would hide a slow router |
 
 Reading found three more, which were not reproduced:
 
@@ -40,3 +40,8 @@ Reading found three more, which were not reproduced:
 Two checks remain sensitive to a stall inside a seal, because that is what they measure: `PgbenchIT`, whose transaction a seal ends after 250 ms, and the smoke scenario's limit of 2 s on a write pause. Both run alone.
 
 `run-tests` now ends with one line for each failure, because CI keeps only the end of its output.
+
+## The warm-up's files
+
+`JitWarmUpTest.timeoutEndsTheRunAndDeletesItsFiles` failed once at a load average of 120, after 9.5 s, with its directory left behind. The warm-up deletes its stores only once its threads have ended, and it waited 5 s for each.
+That cause was read from the code. It now waits up to a minute more.

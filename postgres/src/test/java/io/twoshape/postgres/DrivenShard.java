@@ -137,15 +137,6 @@ final class DrivenShard implements AutoCloseable {
     return term;
   }
 
-  /**
-   * Starts a term that waits for routers as long as the driver can. A refused seal fails a test,
-   * and a stalled router rightly causes one.
-   */
-  void useLongestRouterTimeout() {
-    drainTimeout = Duration.ofSeconds(4);
-    startNextTerm();
-  }
-
   void endTerm() {
     runOnLoop(driver::endTerm);
   }

@@ -70,7 +70,6 @@ final class RouterAcknowledgementIT {
 
   @Test
   void applicationCannotSendTheRouterAnEvent() throws Exception {
-    shard.useLongestRouterTimeout();
     try (PoolRouter _ = pooler.startRouter(shard.shard);
         RecordedWriters writers = new RecordedWriters(pooler.createUrl("shard0", "app"))) {
       move.prepareCutover();

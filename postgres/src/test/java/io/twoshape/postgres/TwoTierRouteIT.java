@@ -59,7 +59,6 @@ final class TwoTierRouteIT {
   private int linkPoolSize = 3;
 
   TwoTierRouteIT() throws Exception {
-    shard.useLongestRouterTimeout();
     shard.createTables(MoveFixture.NOTES);
   }
 

@@ -217,8 +217,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  /** Returns whether every thread has ended, which {@link #close} awaits only up to a timeout. */
-  public boolean isTerminated() {
+  /**
+   * After {@link #close}, waits up to {@code timeout} for each thread. Returns whether all have
+   * ended.
+   */
+  public boolean awaitTermination(Duration timeout) {
+    try {
+      nettyLoop.terminationFuture().await(timeout.toMillis());
+      for (ExecutorService pool : pools.values()) {
+        pool.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     return nettyLoop.isTerminated()
         && pools.values().stream().allMatch(ExecutorService::isTerminated);
   }
@@ -236,17 +247,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public void close() {
     stopped = true;
     pools.values().forEach(ExecutorService::shutdown);
-    var termination = nettyLoop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    if (nettyLoop.inEventLoop()) {
-      return;
-    }
-    try {
-      termination.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      for (ExecutorService pool : pools.values()) {
-        pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    var unused = nettyLoop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (!nettyLoop.inEventLoop()) {
+      awaitTermination(Duration.ofSeconds(CLOSE_TIMEOUT_SECONDS));
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class JitWarmUp {
   static final String THREAD_NAME = "rehearsal";
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofMinutes(1);
 
   private JitWarmUp() {}
 
@@ -45,7 +46,7 @@ final class JitWarmUp {
       return finalStatus.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).join();
     } finally {
       // A stalled thread may still use the stores.
-      if (loop.isTerminated()) {
+      if (loop.awaitTermination(TERMINATION_TIMEOUT)) {
         cluster.deleteData();
       }
     }
