@@ -38,6 +38,16 @@ Each node may send a twelfth of the link, 21 MB/s, so every node must send all t
 Each site had three store nodes with addresses of their own, 16 shards and 3 million rows. The load was 10,000 requests/s, and the link had 30 ms and 21 MB/s per node.
 Each store node was stopped 15% of the time, in bursts of 5 to 60 ms, and had no JIT warm-up. Every run passed the checker. The link needs 12 s.
 
+| Eight cores for each site; each row adds a change | Seconds | GB sent | Share of the link | Write p50 / p99 before | In the backfill |
+| --- | --- | --- | --- | --- | --- |
+| 3b725d99 | 25.7 | 0.82 | 53% | 1.4 / 92 | 4.5 / 72 |
+| The delegation | 24.2 | 0.84 | 56% | 1.3 / 82 | 2.3 / 62 |
+| The window | 24.5 | 0.76 | 51% | 1.4 / 51 | 4.7 / 78 |
+| The overlap and the minimum rate | 18.1, 19.0 | 0.70, 0.72 | 64%, 64% | 1.1 / 46; 0.9 / 47 | 6.8 / 72; 6.8 / 108 |
+
+These are single runs, except the last row. **The last two changes make the gain,** and were not timed apart. They raised the median write by about 2 ms, and the backfill itself took 16 s instead of 8 to 12.
+**The window shows no gain here.** This rig has stalls, but not the steady delay of the real machines.
+
 | 8 cores | Seconds | GB sent | Write p99 before; in the backfill, ms |
 | --- | --- | --- | --- |
 | Shared by both sites: 3b725d99 | 35.6, 36.9 | 0.89, 0.90 | 46; not kept, and 47; 66 |
@@ -47,7 +57,6 @@ Each store node was stopped 15% of the time, in bursts of 5 to 60 ms, and had no
 | All changes | 30.5 | 0.75 | 79; **446** |
 
 **These runs were short of CPU time,** mostly for the JIT compilers, so the link was at most half used. They show a cost: on a saturated primary, the higher minimum raises latency.
-They show no gain from the delegation and the window by themselves.
 
 ### 42 machines
 

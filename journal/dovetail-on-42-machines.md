@@ -50,7 +50,7 @@ Shares are up to the 90%, in percent of a site's cores: node process / tunnel an
 
 The limit is the link: 50 million rows of 223 compressed bytes, at 2 Gbit/s less 0.2 for the stream.
 
-Three store nodes were reported to have fallen behind at some time, and a store node gave up a shard 49 times. One of them did so during the backfill, and two copies resumed under another leader.
+Three store nodes were reported to have fallen behind at some time, and a store node gave up a shard 49 times, five of them before the load began. One of them did so during the backfill, and two copies resumed under another leader.
 
 ## What stands in the way
 
