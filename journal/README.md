@@ -23,6 +23,9 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 - [A health check for clients without PgBouncer](postgres-health-check.md)
 - [What a PostgreSQL write pause spends its CPU time on](postgres-pause-profile.md)
+- [What the databases' own statements cost in a write pause](postgres-pause-statements.md)
+- [A router's pools pause together](postgres-pools-pause-together.md)
+- [Why `postgres-64-shards` collapsed on busy hosts](postgres-remote-route-collapse.md)
 - [The route with many shards, and under faults](postgres-route-at-scale.md)
 - [The PostgreSQL cutover over a 30 ms link](postgres-two-tiers.md)
 - [The driver's work inside a PostgreSQL write pause](postgres-work-in-the-pause.md)
@@ -35,11 +38,13 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 ### PostgreSQL: background work and measurements
 
+- [The PostgreSQL benchmark's own share of the write pause](postgres-bench-corrections.md)
 - [The benchmark on PostgreSQL](postgres-bench.md)
 - [Measurements of PostgreSQL's bulk work](postgres-bulk-measurements.md)
 - [Converting PostgreSQL rows without the row trigger](postgres-direct-conversion.md)
 - [PostgreSQL's scans and quiet period continue in a new term](postgres-durable-progress.md)
 - [Frameworks on PostgreSQL](postgres-frameworks.md)
+- [Where the PostgreSQL main job's time goes, before and after the cutover's changes](postgres-main-job-before-and-after.md)
 - [The main job on PostgreSQL, with all parts together](postgres-main-job.md)
 - [Many PostgreSQL shards on few cores](postgres-many-shards.md)
 - [Pacing PostgreSQL's bulk work by the applications' latency](postgres-pacing.md)
@@ -53,6 +58,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 ### PostgreSQL: moves
 
 - [Users' publications and slots in a move](consumers.md)
+- [Vacuuming a table beside its conversion](postgres-conversion-vacuum.md)
 - [DDL and partitions during a move](postgres-ddl.md)
 - [Ordinary objects move without a change by the user](postgres-ordinary-objects.md)
 - [The site copy of a PostgreSQL shard is a parallel bulk job](postgres-parallel-copy.md)
@@ -68,6 +74,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Defaults and properties of new columns](postgres-derived-defaults.md)
 - [The PostgreSQL driver](postgres-driver.md)
 - [A trigger of another table that uses a replaced column](postgres-implicit-functions.md)
+- [The driver turned a short delay into a long write pause](postgres-installer-priority.md)
 - [Widening an integer key on PostgreSQL](postgres-key-widening.md)
 - [The default lock timeout follows the holders' age](postgres-lock-timeout-default.md)
 - [Where a PostgreSQL migration's time goes](postgres-migration-time.md)
@@ -174,6 +181,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Bulk work and the log's fsync](bulk-work-and-fsync.md)
 - [Pacing the catch-up after an outage](catch-up-pacing.md)
 - [Sections that are compressed, and move unchanged](compressed-sections.md)
+- [Filling the link with the site copy](copy-at-link-rate.md)
 - [Resuming a site copy](copy-resume.md)
 - [Files of different ages, failed fsyncs and unreadable sectors](disk-faults.md)
 - [One durable transfer for snapshots and site copies](durable-transfer.md)
@@ -196,9 +204,12 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Limits on availability that remain](availability-limits.md)
 - [Stalls from the collector and the session table](collector-pauses.md)
 - [Holding the full load](data-path.md)
+- [Where the row store's main job spends its time](dovetail-on-42-machines.md)
 - [The interface between the orchestrator and a database](driver-seam.md)
 - [Half-broken machines](half-broken-machines.md)
+- [A hot shard's writes collapsed after a burst](hot-shard-collapse.md)
 - [Hot shards, and more than one core per node](hot-shards.md)
+- [A node that was seconds behind kept its shards, or got them all back at once](node-behind-on-requests.md)
 - [One process per node](node-identity.md)
 - [A node's memory over time](node-memory.md)
 - [Node processes](node-processes.md)
@@ -226,6 +237,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A lagging replica aborted each seal, with every gate open](postgres-lagging-replica-aborts-seals.md)
 - [The router left a pool paused](postgres-router-leaves-pool-paused.md)
 - [The router did not pause after a restart of PgBouncer](postgres-router-misses-pause.md)
+- [A cutover stopped the reverse stream for 5 s](postgres-seal-ends-new-worker.md)
 - [A seal reported an error for commits that had applied](postgres-seal-interrupts-commit.md)
 - [SET CONSTRAINTS blocked every seal, or failed in a read-only transaction](postgres-set-constraints-blocks-seal.md)
 - [The standby answered reads during its copy](postgres-standby-open-during-copy.md)
@@ -320,6 +332,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A subscription stores the other site's password (open)](postgres-stored-password.md)
 - [A straggler's edited copy of a row lost its edit](postgres-straggler-copy-without-triggers.md)
 - [One statement stopped the stream, and status named no problem](postgres-stream-stops-silently.md)
+- [A synchronous replica caps the stream below the write rate](postgres-synchronous-replica-caps-stream.md)
 - [A test's outdated replica sometimes took the standby's slot](postgres-test-replica-takes-slot.md)
 - [A time-dependent check stopped the copy](postgres-time-dependent-check-stops-copy.md)
 - [A TRUNCATE during the copy stopped the move for good](postgres-truncate-during-copy.md)
@@ -391,8 +404,10 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Renaming a key column failed writes, and emptied the queue](postgres-key-rename.md)
 - [A key update hid a lossy row from contract](postgres-key-update-hides-loss.md)
 - [A key update skipped refinement](postgres-key-update-skips-refinement.md)
+- [A PostgreSQL cluster's control leader lost its term without a fault](postgres-leader-loses-term.md)
 - [The table-lock gate missed index builds and prepared transactions](postgres-lock-gate-holders.md)
 - [Overlapping transactions starved a rollback](postgres-lock-starvation.md)
+- [The gate `lossless` stayed closed for 270 s](postgres-loss-scan-never-ends.md)
 - [PostgreSQL 18 counts the table's and the view's reads in one entry](postgres-merged-statement-statistics.md)
 - [A removed column's name bound to another table's column](postgres-name-binds-to-outer-column.md)
 - [A natural join of two migrating tables returned no rows](postgres-natural-join.md)
@@ -454,6 +469,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A second attempt could not replace one more column](postgres-second-attempt-refused.md)
 - [An old-shape edit shifted the fields of a split](postgres-separator-edit.md)
 - [A membership without SET stopped the reverse stream](postgres-set-role-blocks-rollback.md)
+- [A hung standby could delay the end of a move by two minutes](postgres-setup-step-outlives-a-rollback.md)
 - [A plan without operations never left expand](postgres-site-only-plan.md)
 - [A function with an SQL-standard body gave rows in the wrong shape](postgres-sql-body-function.md)
 - [An insert from a staging table stored null in an added column](postgres-staged-insert.md)
@@ -497,7 +513,9 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 ### Tests, tools and measurements
 
+- [A benchmark test passed only on a slow machine](benchmark-timeout-test-needed-a-slow-machine.md)
 - [A suspected heap leak](heap-soak.md)
+- [A test took an unconfirmed partition rename as final](partition-test-sees-unconfirmed-rename.md)
 - [The README's example failed on a busy machine](starved-readme-example.md)
 - [One wrong seed failed `connect`](wrong-seed.md)
 
@@ -633,6 +651,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 ### Storage and background work
 
 - [A standby kept writes that a restore of the primary had discarded](backup-during-a-site-copy.md)
+- [A declined order ended the delegation of a site copy](declined-copy-ends-delegation.md)
 - [Detach abandoned the only copy](detach-abandons-only-copy.md)
 - [A detached site kept the purged columns](detached-site-keeps-purged-columns.md)
 - [`Row.encode()` skipped validation](encoded-row-validation.md)
@@ -669,6 +688,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A hot shard's writes stopped yielding to its neighbors](hot-shard-delays-neighbors.md)
 - [An invalid port stopped every control leader](invalid-node-address.md)
 - [A keyed DELETE applied twice across the upgrade](keyed-delete-across-upgrade.md)
+- [A node was unreachable although most relays worked](nearest-relays-cut-off.md)
 - [Every node had the operator's privileges](node-privileges.md)
 - [Seven defects in widen_integer and in moved slots](outdated-copies-and-consumers.md)
 - [An overloaded leader dropped all relayed requests](relay-under-overload.md)
