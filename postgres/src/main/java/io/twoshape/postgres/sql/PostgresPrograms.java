@@ -96,25 +96,32 @@ public final class PostgresPrograms {
   /** Returns the standard output, or throws {@link DatabaseException} with the standard error. */
   public static String runProgram(ProcessBuilder builder, Duration timeout)
       throws InterruptedException {
+    try {
+      return readOutput(builder.start(), builder.command().getFirst(), timeout);
+    } catch (IOException | ExecutionException e) {
+      throw new DatabaseException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  static String readOutput(Process process, String name, Duration timeout)
+      throws InterruptedException, ExecutionException {
     try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
-      Process process = builder.start();
       try {
         Future<String> output =
             readers.submit(process.inputReader(StandardCharsets.UTF_8)::readAllAsString);
         Future<String> errors = readers.submit(process.errorReader()::readAllAsString);
         if (!process.waitFor(timeout)) {
-          throw new DatabaseException(
-              builder.command().getFirst() + " did not end within " + timeout.toSeconds() + " s");
+          throw new DatabaseException(name + " did not end within " + timeout.toSeconds() + " s");
         }
         if (process.exitValue() != 0) {
           throw new DatabaseException(errors.get().strip().replace("\n", "; "));
         }
         return output.get();
       } finally {
-        process.destroyForcibly();
+        // Process.destroyForcibly also closes the pipes, and a reader may then read a reused
+        // descriptor (journal/program-reader-steals-output.md).
+        process.toHandle().destroyForcibly();
       }
-    } catch (IOException | ExecutionException e) {
-      throw new DatabaseException(String.valueOf(e.getMessage()));
     }
   }
 }
