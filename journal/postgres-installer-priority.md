@@ -79,4 +79,4 @@ No request failed in any run. **So the changes shorten the pause with a failed l
 **Costs.** Refinement and the checks resume up to 3 s after a slow cutover. A database that is down delays a new term's other work by 2 s. A poll that waits for a lock delays the shard's other polls by 1.2 s, once.
 
 **Tests.** `InstallerPriorityTest`, `StartDelaysTest`, `ShardControllerIT.termThatInheritsASealLogsInOnlyItsInstallers`, `LoginLimiterTest`, `SessionPoolTest`, and two cases of `AccessMonitorTest`.
-No test covers the installer's two delays, or the probe's single login.
+`EpochInstallerTest` has the installer's retry delay, and `PostgresProbeIT` the probe's single login. No test covers the later poll after a step of a cutover.

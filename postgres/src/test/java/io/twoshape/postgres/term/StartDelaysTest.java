@@ -43,6 +43,23 @@ final class StartDelaysTest {
   }
 
   @Test
+  void termAfterAHandoverWaitsAndItsPollsKeepTheQuietPeriod() {
+    long stepNanos = Duration.ofMillis(1).toNanos();
+    for (int hostIndex = 0; hostIndex < 4096; hostIndex++) {
+      InstallerPriority priority = new InstallerPriority(1, HANDOVER, 0);
+      StartDelays delays =
+          new StartDelays(hostIndex, createOrders(HANDOVER, priority.isActive()), 0);
+      long nowNanos = 0;
+      while (delays.computePollDelayNanos(nowNanos) > 0 && nowNanos < 10_000 * stepNanos) {
+        nowNanos += stepNanos;
+        priority.updateState(HANDOVER, 1, nowNanos);
+        delays.followOrders(createOrders(HANDOVER, priority.isActive()), nowNanos);
+      }
+      assertThat(nowNanos).isBetween(1L, Duration.ofMillis(1500).toNanos());
+    }
+  }
+
+  @Test
   void shardsThatShareAHostStartInTurn() {
     List<Shard> shards = new ArrayList<>();
     for (String host : List.of("127.0.0.1:1", "127.0.0.2:1", "127.0.0.1:2")) {
