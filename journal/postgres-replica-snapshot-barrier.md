@@ -17,7 +17,7 @@ A replica must cancel each snapshot that is older than a freeze or a prune, or d
 in the WAL. Every epoch writes the control row, so the gate runs `VACUUM (FREEZE)` on that table, and opens once its `relfrozenxid` has passed the
 installation of the writable view. A replica with feedback holds that value back, so one test covers both kinds.
 
-An old snapshot on the primary holds it back too. The gate therefore waits only if the server has a sender, a physical slot or `archive_mode`. A replica
-that has none of these and is disconnected at that time is covered only if the freeze succeeds, which the gate always tries.
+An old snapshot on the primary holds it back too. At first the gate therefore waited only if the server had a sender, a physical slot or `archive_mode`.
+That [missed a disconnected replica](postgres-disconnected-replica-reads-null.md).
 
 The freeze can cancel a replica's query as any vacuum can. It runs only until it has succeeded once.

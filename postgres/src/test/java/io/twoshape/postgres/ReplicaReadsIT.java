@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -57,6 +58,33 @@ final class ReplicaReadsIT {
         });
   }
 
+  @Test
+  void replicaThatIsDisconnectedAtContractReadsNoNull() throws Exception {
+    runWithOldSnapshot(
+        "off",
+        (shard, report) -> {
+          setReplicationAllowed(shard, false);
+          var _ =
+              shard.queryAsAdmin(
+                  Site.A, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication");
+          // A new term has no result from the time of the connection.
+          shard.startNextTerm();
+          assertThat(shard.awaitBlockers(text -> text.isEmpty() || text.contains("replicas")))
+              .contains("replicas cannot be ended");
+          endBackup(shard);
+          shard.advanceTo(Phase.CONTRACT);
+          setReplicationAllowed(shard, true);
+          awaitReplay(shard);
+          ShapeFixture.assertRefused(report, "SELECT grams FROM t_v2.t", "conflict with recovery");
+        });
+  }
+
+  private static void setReplicationAllowed(DrivenShard shard, boolean isAllowed) {
+    var _ =
+        shard.queryAsAdmin(
+            Site.A, "ALTER ROLE replicator " + (isAllowed ? "LOGIN" : "NOLOGIN") + "; SELECT 1");
+  }
+
   /** The conversion fills the added column of an attached table's rows. */
   @Test
   void snapshotFromBeforeAColumnIsAddedToPartitionsHoldsBackContract() throws Exception {
@@ -92,6 +120,11 @@ final class ReplicaReadsIT {
         DrivenShard shard = new DrivenShard(server, TestServer.getShared(Site.B))) {
       shard.createTables(tables);
       String database = shard.shard.getUrl(Site.A).database();
+      var _ =
+          shard.queryAsAdmin(
+              Site.A,
+              "CREATE ROLE replicator LOGIN REPLICATION PASSWORD %s; SELECT 1"
+                  .formatted(Sql.quoteText(TestServer.PASSWORD)));
       // Otherwise the removal of a row version could cancel the replica's transaction.
       SqlSession backup = shard.connect(Site.A, "owner", "public");
       backup.execute("SET application_name = pg_dump; SET idle_in_transaction_session_timeout = 0");
@@ -106,8 +139,9 @@ final class ReplicaReadsIT {
               List.of(
                   "hot_standby_feedback = " + feedback,
                   "wal_receiver_status_interval = 1",
+                  "wal_retrieve_retry_interval = 100",
                   "max_standby_streaming_delay = " + (feedback.equals("on") ? -1 : 0),
-                  "primary_conninfo = $$host=127.0.0.1 user=admin password='%s' port=%s$$"
+                  "primary_conninfo = $$host=127.0.0.1 user=replicator password='%s' port=%s$$"
                       .formatted(
                           TestServer.PASSWORD.replaceAll("['\\\\]", "\\\\$0"), server.port))) {
             admin.execute("ALTER SYSTEM SET " + setting);

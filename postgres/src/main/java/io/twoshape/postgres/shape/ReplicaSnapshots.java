@@ -18,7 +18,7 @@ public record ReplicaSnapshots(ShapeLayout layout) {
           AND age(pg_namespace.xmin) BETWEEN 0 AND age(control.relfrozenxid))
       """;
 
-  /** A replica that replays archived WAL has neither a sender nor a slot. */
+  /** A disconnected replica without a slot leaves no trace, so there is always one row. */
   private static final String OLD_SNAPSHOTS =
       """
       WITH senders AS (
@@ -41,7 +41,6 @@ public record ReplicaSnapshots(ShapeLayout layout) {
         (SELECT message FROM holders, pg_namespace
          WHERE nspname = ?::name AND age(pg_namespace.xmin) <= age(horizon) ORDER BY age(horizon) DESC LIMIT 1),
         'a transaction from before the new shape is open, so such snapshots on replicas cannot be ended; wait for it')
-      WHERE EXISTS (TABLE senders) OR EXISTS (TABLE slots) OR current_setting('archive_mode') <> 'off'
       """;
 
   /** Returns the writable view's condition, which runs once per execution. */
