@@ -2,6 +2,9 @@ package io.twoshape.orchestrator;
 
 import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transitions;
+import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.WorkState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,7 +20,7 @@ final class VerificationSummary {
 
   private VerificationSummary() {}
 
-  static WorkState.Verdict combineResults(long id, Collection<ShardStatus> shards) {
+  static WorkState.Verdict combineResults(long id, Collection<ShardStatus> shards, Epoch epoch) {
     long checkedCount = 0;
     long unparsedCount = 0;
     FailedRows untranslatable = FailedRows.NONE;
@@ -40,7 +43,8 @@ final class VerificationSummary {
     return new WorkState.Verdict(
         id,
         checkedCount,
-        unparsedCount,
+        // Only a migration's plan names the column for unparsed text.
+        Transitions.listChangingTables(epoch).isEmpty() ? Status.UNKNOWN : unparsedCount,
         untranslatable.count() == 0 ? "" : untranslatable.formatSummary(),
         untranslatable.count(),
         String.join(", ", skipped));

@@ -50,6 +50,16 @@ class MigrationTest {
   }
 
   @Test
+  void verificationAfterTheMigrationReportsNoCountOfUnparsedRows() {
+    cluster.migrateTo(Phase.CONTRACT);
+    cluster.awaitPurge();
+
+    cluster.runCommand(new Command.Verify());
+
+    assertThat(cluster.getStatus().work().unparsedCount()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
   void schemaOnlyPlanNeitherReplicatesNorSeals() {
     cluster.runCommand(ControlCluster.createPlan(1, null));
     cluster.runCommand(FINISH);

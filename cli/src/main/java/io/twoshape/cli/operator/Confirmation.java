@@ -8,6 +8,7 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.driver.DriverProvider;
 import java.io.Console;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Asks before a step that cannot be undone. */
@@ -19,10 +20,11 @@ final class Confirmation {
     StringBuilder warning = new StringBuilder("Contract cannot be rolled back.");
     if (migration.changesShape()) {
       long unparsedCount = status.work().unparsedCount();
+      Optional<String> cleanup = provider.describeCleanup(migration.table());
       for (Status.MigratedTable table : migration.tables()) {
         warning
             .append(System.lineSeparator())
-            .append(describeContract(table, status.replicating()));
+            .append(describeContract(table, status.replicating(), cleanup.isPresent()));
       }
       warning.append(
           "%nUnparsed rows, which keep their whole text: %s."
@@ -35,22 +37,20 @@ final class Confirmation {
           "%nLossy rows, whose old value cannot be recovered: %s."
               .formatted(
                   lossyCount == Status.UNKNOWN ? "not counted yet" : "%,d".formatted(lossyCount)));
-      provider
-          .describeCleanup(migration.table())
-          .ifPresent(text -> warning.append("%n%s".formatted(text)));
+      cleanup.ifPresent(text -> warning.append("%n%s".formatted(text)));
     }
     requireAnswer(warning.toString(), "contract", confirmed);
   }
 
-  static String describeContract(Status.MigratedTable table, boolean replicating) {
+  static String describeContract(Status.MigratedTable table, boolean replicating, boolean hasCleanup) {
     List<String> replacedColumns = table.contractReplaces();
     List<String> deletedColumns =
         table.contractDeletes().stream().filter(name -> !replacedColumns.contains(name)).toList();
     String text = "It retires shape %s of table %s.".formatted(table.sourceShape(), table.table());
     if (!deletedColumns.isEmpty()) {
       text +=
-          " It deletes these columns%s: %s."
-              .formatted(replicating ? " at both sites" : "", String.join(", ", deletedColumns));
+          " %s deletes these columns%s: %s."
+              .formatted(hasCleanup ? "Its cleanup" : "It", replicating ? " at both sites" : "", String.join(", ", deletedColumns));
     }
     if (!replacedColumns.isEmpty()) {
       text +=

@@ -286,7 +286,12 @@ final class StatusText {
   }
 
   private static void addWork(TextTable summary, Status.BackgroundWork work) {
-    addProgress(summary, "Site copy", work.copy(), "bytes");
+    if (work.copy().state() == Status.Progress.State.DONE && work.copy().completedCount() == 0) {
+      // The size is an estimate, which PostgreSQL lacks before a table's first ANALYZE.
+      summary.addRow("Site copy", "done");
+    } else {
+      addProgress(summary, "Site copy", work.copy(), "bytes");
+    }
     addProgress(summary, "Backfill", work.backfill(), "rows");
     addProgress(summary, "Verification", work.verification(), "rows");
     addProgress(summary, "Purge", work.purge(), "rows");

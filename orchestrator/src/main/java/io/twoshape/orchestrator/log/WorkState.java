@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator.log;
 
+import io.twoshape.orchestrator.api.Status;
 import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import java.util.Optional;
@@ -57,9 +58,8 @@ public record WorkState(
       }
       return "verification is clean: "
           + checkedCount
-          + " rows checked, "
-          + unparsedCount
-          + " unparsed"
+          + " rows checked"
+          + (unparsedCount == Status.UNKNOWN ? "" : ", " + unparsedCount + " unparsed")
           + (skipped.isEmpty() ? "" : "; it skipped " + skipped);
     }
   }
