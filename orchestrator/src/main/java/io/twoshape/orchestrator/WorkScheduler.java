@@ -388,7 +388,8 @@ final class WorkScheduler {
     }
     if (work.verificationId() != 0 && !hasVerdict(work)) {
       WorkState.Verdict verdict =
-          VerificationSummary.combineResults(work.verificationId(), verified.getAcknowledgements(), context.getEpoch());
+          VerificationSummary.combineResults(
+              work.verificationId(), verified.getAcknowledgements(), context.getEpoch());
       finished = finished.withVerdict(verdict);
       changes.add(context.createAutomaticEvent(verdict.formatResult()));
     }

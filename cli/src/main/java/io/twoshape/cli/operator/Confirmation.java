@@ -42,7 +42,8 @@ final class Confirmation {
     requireAnswer(warning.toString(), "contract", confirmed);
   }
 
-  static String describeContract(Status.MigratedTable table, boolean replicating, boolean hasCleanup) {
+  static String describeContract(
+      Status.MigratedTable table, boolean replicating, boolean hasCleanup) {
     List<String> replacedColumns = table.contractReplaces();
     List<String> deletedColumns =
         table.contractDeletes().stream().filter(name -> !replacedColumns.contains(name)).toList();
@@ -50,7 +51,10 @@ final class Confirmation {
     if (!deletedColumns.isEmpty()) {
       text +=
           " %s deletes these columns%s: %s."
-              .formatted(hasCleanup ? "Its cleanup" : "It", replicating ? " at both sites" : "", String.join(", ", deletedColumns));
+              .formatted(
+                  hasCleanup ? "Its cleanup" : "It",
+                  replicating ? " at both sites" : "",
+                  String.join(", ", deletedColumns));
     }
     if (!replacedColumns.isEmpty()) {
       text +=

@@ -1,8 +1,8 @@
 package io.twoshape.orchestrator.log;
 
-import io.twoshape.orchestrator.api.Status;
 import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
+import io.twoshape.orchestrator.api.Status;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
