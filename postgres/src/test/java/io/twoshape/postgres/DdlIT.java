@@ -316,14 +316,12 @@ final class DdlIT {
   }
 
   @Test
-  @ExpectedFailure("timed out")
   void jobCanRenameAPartitionWhileAFileRuns() throws Exception {
-    assertThatCode(
-            () ->
-                runFileBesideJob(
-                    "ALTER TABLE events_1 RENAME TO events_one; INSERT INTO events VALUES (1)",
-                    Duration.ofSeconds(10)))
-        .doesNotThrowAnyException();
+    runFileBesideJob(
+        "ALTER TABLE events_1 RENAME TO events_one; INSERT INTO events VALUES (1)",
+        Duration.ofSeconds(90));
+    move.switchSite(MoveFixture.CUTOVER);
+    assertThat(queryPrimary("TABLE events_one")).containsExactly("1");
   }
 
   private void runFileBesideJob(String job, Duration timeout) throws Exception {

@@ -86,6 +86,8 @@ final class PartitionFollowerIT {
         "INSERT INTO logs VALUES (1); ALTER TABLE logs_1 RENAME TO logs_4; INSERT INTO logs VALUES (1)",
         // The renamed table has other indexes.
         "ALTER TABLE logs_1 RENAME TO logs_4; CREATE INDEX ON logs_4 (day)",
+        // It has a new constraint.
+        "ALTER TABLE logs_1 RENAME TO logs_4; ALTER TABLE logs_4 ADD UNIQUE (day)",
         // Only the stream has the last name.
         "ALTER TABLE logs_1 SET SCHEMA archive; UPDATE logs SET day = 2 WHERE day = 1; DROP TABLE archive.logs_1"
       })
@@ -107,6 +109,7 @@ final class PartitionFollowerIT {
       move.runDdl(job, Site.A);
       move.switchSite(MoveFixture.CUTOVER);
       move.assertSitesAreEqual();
+      shard.waitUntil(() -> shard.queryAsAdmin(Site.B, "TABLE twoshape.retained_rows").isEmpty());
     }
   }
 
@@ -126,13 +129,23 @@ final class PartitionFollowerIT {
   }
 
   @Test
+  void standbyKeepsTheRowsOfARenamedPartitionWithOtherIndexes() throws Exception {
+    assertStandbyKeepsTable(
+        "ALTER TABLE parcels_current RENAME TO parcels_old; CREATE INDEX by_id ON parcels_old (id DESC)",
+        """
+        ALTER TABLE parcels_old SET SCHEMA archive; DROP INDEX archive.by_id;
+        CREATE INDEX by_id ON archive.parcels_old ((id % 2)); INSERT INTO parcels VALUES (2)
+        """);
+  }
+
+  @Test
   @ExpectedFailure("the standby's copy of the renamed table")
   void standbyKeepsTheRowsOfAPartitionThatOneTransactionWritesUnderBothNames() throws Exception {
     assertStandbyKeepsTable(
         "INSERT INTO parcels VALUES (2); ALTER TABLE parcels_current RENAME TO parcels_old; INSERT INTO parcels VALUES (3)");
   }
 
-  /** A promotion loses a table's rows from the drop of its copy until the end of the next. */
+  /** A promotion loses a table's later writes from the drop of its copy until the end of the next. */
   private static void assertStandbyKeepsTable(String... jobs) throws Exception {
     try (DrivenShard shard = new DrivenShard()) {
       MoveFixture move = new MoveFixture(shard);

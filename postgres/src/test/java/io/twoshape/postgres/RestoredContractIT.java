@@ -10,6 +10,8 @@ import io.twoshape.core.epoch.Transitions;
 import io.twoshape.postgres.RestoreFixture.Backup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored database has not passed the gates of the steps that it repeats. */
 final class RestoredContractIT {
@@ -112,6 +114,42 @@ final class RestoredContractIT {
 
       fixture.awaitProblem("restore the control nodes again");
       assertThat(shard.hasEpoch(Site.A)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleanupOrDiscardWaitsForTheEndOfARestore(boolean discards) throws Exception {
+    try (RestoreFixture fixture = new RestoreFixture()) {
+      DrivenShard shard = fixture.shard;
+      shard.createTables(ORDERS.replace("1.255", "1.25"));
+      shard.startMigration(PLAN);
+      shard.advanceTo(Phase.SITE_CUTOVER);
+      if (discards) {
+        shard.rollBackTo(Phase.BASELINE);
+      } else {
+        assertThat(shard.fenceLoss()).isZero();
+        shard.advanceTo(Phase.CONTRACT);
+      }
+      TestServer server = shard.getServer(Site.A);
+      String database = fixture.move.getDatabase(Site.A);
+      String dump = server.directory.resolve(database + ".dump").toString();
+      server.runProgram("pg_dump", "-Uadmin", "-Fc", "--no-sync", "-f", dump, database);
+      shard.takeStep(discards ? new Transition.Discard(null) : new Transition.Cleanup(null));
+      List<String> expected = fixture.readContents(Site.A);
+
+      fixture.move.endTerm();
+      fixture.move.recreateDatabase(Site.A);
+      server.runProgram(
+          "pg_restore", "-Uadmin", "--section=pre-data", "--section=data", "-d", database, dump);
+      shard.startNextTerm();
+      shard.waitUntil(
+          () -> shard.hasEpoch(Site.A) || shard.listProblems().toString().contains("restored"));
+      assertThat(shard.hasEpoch(Site.A)).as("the step has run without the triggers").isFalse();
+      server.runProgram("pg_restore", "-Uadmin", "--section=post-data", "-j2", "-d", database, dump);
+
+      shard.awaitEpoch(Site.A);
+      assertThat(fixture.readContents(Site.A)).isEqualTo(expected);
     }
   }
 

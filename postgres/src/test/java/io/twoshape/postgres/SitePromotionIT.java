@@ -233,6 +233,47 @@ final class SitePromotionIT {
                 .isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        // One transaction writes both names.
+        "INSERT INTO logs VALUES (1); ALTER TABLE logs_1 RENAME TO logs_3; INSERT INTO logs VALUES (1)",
+        // It takes another table's name.
+        "DROP TABLE logs_3; ALTER TABLE logs_1 RENAME TO logs_3"
+      })
+  void survivorHasTheEarlierRowsOfAPartitionThatItWasCopyingAgain(String job) {
+    shard.createTables(
+        MoveFixture.NOTES
+            + """
+            CREATE TABLE logs (day int, bounds float8[], next int GENERATED ALWAYS AS (day + 1) STORED, id serial, PRIMARY KEY (day, id))
+            PARTITION BY LIST (day);
+            CREATE TABLE logs_1 PARTITION OF logs FOR VALUES IN (1); INSERT INTO logs VALUES (1, '[2:3]={0.1,-0}');
+            """
+            + (job.startsWith("DROP") ? "CREATE TABLE logs_3 PARTITION OF logs DEFAULT" : "SELECT"));
+    move.prepareCutover();
+    String query = "SELECT logs::text FROM logs";
+    List<String> earlierRows = shard.queryAsAdmin(Site.A, query);
+    shard.setRateLimit(0.001);
+    move.runDdl(job, Site.A);
+    awaitRows(Site.B, "SELECT FROM pg_subscription_rel WHERE srsubstate = 'd'");
+    // The table is attached in the step that drops the former one, or in the next.
+    awaitRows(
+        Site.B,
+        "SELECT FROM pg_class WHERE relname = 'logs_3' AND pg_get_expr(relpartbound, oid) ~ '1' AND to_regclass('logs_1') IS NULL");
+    move.endTerm();
+    assertRefused("twoshape.abandon_table('public.logs_3')");
+    move.runSql(Site.B, "twoshape", "SELECT twoshape.abandon_table('public.logs_3')");
+    String remedy = "SELECT twoshape.restore_rows('public.logs_3')";
+    assertThat(promoter.listNotes(Site.B).toString()).contains(remedy);
+
+    shard.setRateLimit(0);
+    var _ = promoteSite(Site.B);
+    move.runSql(Site.B, "twoshape", remedy);
+
+    assertThat(shard.queryAsAdmin(Site.B, query)).containsAll(earlierRows);
+    assertThat(shard.queryAsAdmin(Site.B, "TABLE twoshape.retained_rows")).isEmpty();
+  }
+
   @Test
   void tableThatOnlyTheLostSiteHasIsNamedAndExported() {
     shard.createTables(MoveFixture.NOTES + "INSERT INTO notes VALUES (1, 'shared')");

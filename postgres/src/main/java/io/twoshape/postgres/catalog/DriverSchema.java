@@ -25,6 +25,17 @@ public final class DriverSchema {
       FROM obj_description(to_regnamespace('twoshape_settings'), 'pg_namespace') AS setting WHERE setting IS NOT NULL;
       """;
 
+  /**
+   * A restore loads the row before it creates the triggers by which a step finds its tables. A
+   * standby takes no step by itself, and must be closed early.
+   */
+  private static final String CONTROL_ROW_QUERY =
+      """
+      SELECT *, is_serving AND EXISTS (
+        SELECT FROM pg_catalog.pg_class WHERE oid = pg_catalog.to_regclass('twoshape.restore_marker') AND NOT relispopulated) AS is_restoring
+      FROM twoshape.control
+      """;
+
   /** The replicated tables. */
   public static final List<String> PUBLISHED_TABLES =
       List.of(
@@ -186,8 +197,12 @@ public final class DriverSchema {
     }
     List<ControlRow> rows =
         session.queryRows(
-            "SELECT * FROM twoshape.control",
+            CONTROL_ROW_QUERY,
             row -> {
+              if (row.getBoolean("is_restoring")) {
+                throw new DatabaseException(
+                    "the database is being restored from a dump; if that restore has ended, run REFRESH MATERIALIZED VIEW twoshape.restore_marker");
+              }
               if (row.getString("identity").equals(expectedIdentity)
                   && (row.getInt("format_version") < oldestVersion
                       || row.getInt("format_version") > FORMAT_VERSION)) {

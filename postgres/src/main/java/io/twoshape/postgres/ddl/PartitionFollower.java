@@ -8,6 +8,7 @@ import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.replication.SchemaDump;
 import io.twoshape.postgres.replication.StandbyObserver;
 import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
@@ -31,6 +32,7 @@ public final class PartitionFollower extends Reconciler {
   /** A job may add indexes and grants in later transactions, or change the standby itself. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
 
+  private static final Duration STATEMENT_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration LAG_TIMEOUT = Duration.ofSeconds(10);
   private static final String RUN_SCRIPT = "SELECT twoshape.run_script(?)";
@@ -72,7 +74,7 @@ public final class PartitionFollower extends Reconciler {
   private Map<String, Long> firstSeenNanos = Map.of();
 
   public PartitionFollower(ShardTerm term) {
-    super(term, Duration.ofMinutes(2));
+    super(term, STATEMENT_TIMEOUT);
   }
 
   @Override
@@ -86,7 +88,9 @@ public final class PartitionFollower extends Reconciler {
       firstSeenNanos = Map.of();
       return IDLE_DELAY;
     }
-    var _ = DdlLock.tryExcludingFiles(getSession(epoch.primarySite()), () -> followTables(epoch));
+    if (!DdlLock.tryExcludingFiles(getSession(epoch.primarySite()), () -> followTables(epoch))) {
+      followRenamesBesideFile(epoch);
+    }
     return INTERVAL;
   }
 
@@ -101,16 +105,16 @@ public final class PartitionFollower extends Reconciler {
     Site primarySite = epoch.primarySite();
     SqlSession primary = getSession(primarySite);
     SqlSession standby = getSession(primarySite.getOther());
-    StandbyObserver observer =
-        new StandbyObserver(term.shard(), primarySite.getOther(), primary, standby);
-    if (!observer.hasCopy() || observer.findPendingTransaction().isPresent()) {
+    StandbyObserver observer = createObserver(epoch);
+    if (!observer.hasCopy()) {
       return;
     }
-    PartitionRenamer renamer =
-        new PartitionRenamer(primarySite, primary, standby, term.formatCommand(epoch));
-    if (PartitionRenamer.hasUnconfirmedRename(standby)) {
-      renamer.confirmRenames(renamer.writeHeartbeat());
+    if (observer.findPendingTransaction().isPresent()) {
+      followRenamesBesideFile(epoch);
+      return;
     }
+    PartitionRenamer renamer = createRenamer(epoch);
+    renamer.confirmEarlierRenames();
     List<Difference> allDifferences = listDifferences(epoch);
     List<Difference> differences = new ArrayList<>(selectSettled(allDifferences));
     List<Rename> renames = new ArrayList<>();
@@ -137,7 +141,11 @@ public final class PartitionFollower extends Reconciler {
       }
     }
     if (!renames.isEmpty()) {
-      renameTables(epoch, renamer, renames, failures);
+      detachRenamedTables(epoch, renames, failures);
+      long heartbeat = renamer.writeHeartbeat();
+      renamer.awaitWritesToOldNames(heartbeat);
+      renameTables(epoch, renames, /* matchesIndexes= */ true, failures);
+      renamer.confirmRenames(heartbeat);
       // An undone rename stops the stream, so the other differences wait for a later step.
       if (failures.isEmpty()) {
         return;
@@ -155,10 +163,54 @@ public final class PartitionFollower extends Reconciler {
     if (standby.queryBoolean("SELECT copy_failure IS NOT NULL FROM twoshape.control")) {
       return;
     }
-    scripts.forEach((each, script) -> changeStandby(epoch, each, failures, RUN_SCRIPT, script));
+    scripts.forEach((each, script) -> runScript(epoch, each, failures, script));
     if (!failures.isEmpty()) {
       throw new DatabaseException(failures.getFirst());
     }
+  }
+
+  /**
+   * A file's statements make differences that only the stream may remove. But if the stream has
+   * stopped at a job's new name, they cannot arrive before that rename.
+   */
+  private void followRenamesBesideFile(Epoch epoch) throws InterruptedException {
+    StandbyObserver observer = createObserver(epoch);
+    if (!observer.hasCopy()) {
+      return;
+    }
+    PartitionRenamer renamer = createRenamer(epoch);
+    renamer.confirmEarlierRenames();
+    List<Rename> renames = listRenames(selectSettled(listDifferences(epoch)));
+    if (renames.isEmpty()) {
+      return;
+    }
+    long heartbeat = renamer.writeHeartbeat();
+    if (!renamer.hasStoppedBefore(heartbeat)
+        || StandbyObserver.findFailedStep(observer.standby()).isPresent()
+        || !listRenames(listDifferences(epoch)).containsAll(renames)) {
+      return;
+    }
+
+    List<String> failures = new ArrayList<>();
+    detachRenamedTables(epoch, renames, failures);
+    // The stream may still bring the file's indexes.
+    renameTables(epoch, renames, /* matchesIndexes= */ false, failures);
+    renamer.confirmRenames(heartbeat);
+    if (!failures.isEmpty()) {
+      throw new DatabaseException(failures.getFirst());
+    }
+  }
+
+  private StandbyObserver createObserver(Epoch epoch) {
+    Site standbySite = epoch.primarySite().getOther();
+    return new StandbyObserver(
+        term.shard(), standbySite, getSession(epoch.primarySite()), getSession(standbySite));
+  }
+
+  private PartitionRenamer createRenamer(Epoch epoch) {
+    Site site = epoch.primarySite();
+    return new PartitionRenamer(
+        site, getSession(site), getSession(site.getOther()), term.formatCommand(epoch));
   }
 
   /**
@@ -189,9 +241,7 @@ public final class PartitionFollower extends Reconciler {
     return renames;
   }
 
-  private void renameTables(
-      Epoch epoch, PartitionRenamer renamer, List<Rename> renames, List<String> failures)
-      throws InterruptedException {
+  private void detachRenamedTables(Epoch epoch, List<Rename> renames, List<String> failures) {
     for (Rename each : renames) {
       if (each.changesPlacement()) {
         Difference source = each.source();
@@ -203,13 +253,16 @@ public final class PartitionFollower extends Reconciler {
             source.name());
       }
     }
-    long heartbeat = renamer.writeHeartbeat();
-    renamer.awaitWritesToOldNames(heartbeat);
+  }
+
+  private void renameTables(
+      Epoch epoch, List<Rename> renames, boolean matchesIndexes, List<String> failures) {
     for (Rename each : renames) {
-      String script = renamer.formatRename(each.source().name(), each.target().name());
-      changeStandby(epoch, each.target(), failures, RUN_SCRIPT, script);
+      String script =
+          createRenamer(epoch)
+              .formatRename(each.source().name(), each.target().name(), matchesIndexes);
+      runScript(epoch, each.target(), failures, script);
     }
-    renamer.confirmRenames(heartbeat);
   }
 
   /**
@@ -236,7 +289,12 @@ public final class PartitionFollower extends Reconciler {
 
   private static String formatFinalScript(SqlSession primary, Difference difference) {
     return difference.isCopyObsolete()
-        ? "DROP TABLE IF EXISTS " + difference.name()
+        ? "SELECT twoshape.retain_rows(to_regclass(%s), %s); DROP TABLE IF EXISTS %s"
+            .formatted(
+                Sql.quoteText(difference.name()),
+                Sql.quoteText(
+                    primary.queryTexts("SELECT twoshape.read_followed_tables()").getFirst()),
+                difference.name())
         : primary
             .queryTexts(
                 "SELECT coalesce(twoshape.format_partition_script(to_regclass(?)), '')",
@@ -263,17 +321,33 @@ public final class PartitionFollower extends Reconciler {
     }
   }
 
-  private void changeStandby(
-      Epoch epoch, Difference difference, List<String> failures, String sql, String parameter) {
+  /** The script may read the whole table. */
+  private void runScript(Epoch epoch, Difference difference, List<String> failures, String script) {
     try {
-      // The fence comes last, so that no command waits for a table's scan.
-      getSession(epoch.primarySite().getOther())
-          .execute(
-              "SELECT twoshape.disable_event_triggers(); " + sql + "; " + term.formatCommand(epoch),
-              parameter);
+      runWithoutTimeout(
+          epoch.primarySite().getOther(),
+          session ->
+              session.execute(
+                  "SET lock_timeout = %d; ".formatted(STATEMENT_TIMEOUT.toMillis())
+                      + formatChange(epoch, RUN_SCRIPT),
+                  script));
     } catch (DatabaseException e) {
       failures.add(describeFailure(difference, e));
     }
+  }
+
+  private void changeStandby(
+      Epoch epoch, Difference difference, List<String> failures, String sql, String parameter) {
+    try {
+      getSession(epoch.primarySite().getOther()).execute(formatChange(epoch, sql), parameter);
+    } catch (DatabaseException e) {
+      failures.add(describeFailure(difference, e));
+    }
+  }
+
+  /** The fence comes last, so that no command waits for a table's scan. */
+  private String formatChange(Epoch epoch, String sql) {
+    return "SELECT twoshape.disable_event_triggers(); " + sql + "; " + term.formatCommand(epoch);
   }
 
   private static String describeFailure(Difference difference, DatabaseException error) {

@@ -35,14 +35,27 @@ record PartitionRenamer(Site primarySite, SqlSession primary, SqlSession standby
     var _ = awaitStream(heartbeat, 1);
   }
 
+  /** Returns whether the stream keeps failing before {@code heartbeat}. */
+  boolean hasStoppedBefore(long heartbeat) throws InterruptedException {
+    return !awaitStream(heartbeat, UNDO_ERROR_COUNT);
+  }
+
   /** Returns the script for the standby's table {@code oldName}. */
-  String formatRename(String oldName, String newName) {
+  String formatRename(String oldName, String newName, boolean matchesIndexes) {
     return primary
         .queryTexts(
-            "SELECT coalesce(twoshape.format_rename_script(?, to_regclass(?)), '')",
+            "SELECT coalesce(twoshape.format_rename_script(?, to_regclass(?), ?), '')",
             oldName,
-            newName)
+            newName,
+            matchesIndexes)
         .getFirst();
+  }
+
+  /** Finishes the renames of an interrupted step. */
+  void confirmEarlierRenames() throws InterruptedException {
+    if (hasUnconfirmedRename(standby)) {
+      confirmRenames(writeHeartbeat());
+    }
   }
 
   /**

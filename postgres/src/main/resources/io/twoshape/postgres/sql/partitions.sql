@@ -1,5 +1,9 @@
 -- Makes the standby's partitions follow the primary's. See PartitionFollower.
 
+CREATE OR REPLACE FUNCTION twoshape.release_rows() RETURNS void LANGUAGE sql AS $$
+  DELETE FROM twoshape.retained_rows WHERE shared_id = ANY (ARRAY(SELECT twoshape.list_recopied_ids()))
+$$;
+
 -- A detached partition is still followed, because its job usually archives or drops it later.
 -- The primary gives each an id, which its copy shares, because a job can pass a name from one table to another.
 CREATE OR REPLACE FUNCTION twoshape.record_partitions(is_primary boolean) RETURNS void LANGUAGE sql AS $$
@@ -7,6 +11,7 @@ CREATE OR REPLACE FUNCTION twoshape.record_partitions(is_primary boolean) RETURN
   SELECT oid FROM pg_class WHERE oid >= 16384 AND relispartition AND relkind IN ('r', 'p')
   EXCEPT SELECT table_id FROM twoshape.followed_tables ON CONFLICT DO NOTHING;
   UPDATE twoshape.followed_tables SET shared_id = gen_random_uuid() WHERE is_primary AND shared_id IS NULL;
+  SELECT twoshape.release_rows();
 $$;
 
 -- At the primary, returns the shared ids by table name.
@@ -107,10 +112,15 @@ RETURNS TABLE (index_id oid, index_name text, definition text) LANGUAGE sql AS $
 $$;
 
 -- At the primary, returns the script that gives the standby's table old_name the names of table_id and its indexes.
-CREATE OR REPLACE FUNCTION twoshape.format_rename_script(old_name text, table_id regclass) RETURNS text
-LANGUAGE sql STRICT AS $$
-  SELECT format('SELECT twoshape.rename_partition(%L, %L, %L)', old_name, table_id, (
-    SELECT coalesce(jsonb_object_agg(definition, index_name), '{}') FROM twoshape.list_index_definitions(table_id)))
+-- With matches_indexes it also gets the same set of indexes. An index that needs more than CREATE INDEX has no script.
+CREATE OR REPLACE FUNCTION twoshape.format_rename_script(old_name text, table_id regclass, matches_indexes boolean)
+RETURNS text LANGUAGE sql STRICT AS $$
+  SELECT format('SELECT twoshape.rename_partition(%L, %L, %L, %L)', old_name, table_id,
+    coalesce(jsonb_object_agg(definition, index_name), '{}'),
+    CASE WHEN matches_indexes THEN coalesce(jsonb_object_agg(definition, pg_get_indexdef(index_id)) FILTER (
+      WHERE indisvalid AND NOT indisreplident AND NOT indisclustered AND obj_description(index_id, 'pg_class') IS NULL
+        AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = index_id AND conrelid = table_id)), '{}') END)
+  FROM twoshape.list_index_definitions(table_id) JOIN pg_index ON indexrelid = index_id
 $$;
 
 -- index_names has the new names by definition. Temporary names prevent a collision between two of the steps.
@@ -119,7 +129,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
   name_parts constant text[] := parse_ident(new_name);
   names_by_id constant jsonb := (
-    SELECT coalesce(jsonb_object_agg(index_id, coalesce(index_names ->> definition, 'twoshape_' || index_id)), '{}')
+    SELECT coalesce(jsonb_object_agg(index_id, coalesce(index_names ->> definition, index_name)), '{}')
     FROM twoshape.list_index_definitions(table_id));
 BEGIN
   EXECUTE format('ALTER TABLE %s RENAME TO twoshape_%s', table_id, table_id::oid);
@@ -131,26 +141,85 @@ BEGIN
   FROM jsonb_each_text(names_by_id);
 END $$;
 
--- See PartitionRenamer. A table with other indexes than the primary's gets an id of its own, and so is replaced.
-CREATE OR REPLACE FUNCTION twoshape.rename_partition(old_name text, new_name text, index_names jsonb) RETURNS void
-LANGUAGE plpgsql AS $$
+-- An id of its own makes the driver replace the table.
+CREATE OR REPLACE FUNCTION twoshape.unpair_table(unpaired_id oid) RETURNS void LANGUAGE sql AS $$
+  UPDATE twoshape.followed_tables
+  SET former_shared_id = coalesce(former_shared_id, shared_id), shared_id = gen_random_uuid()
+  WHERE table_id = unpaired_id
+$$;
+
+-- See PartitionRenamer. Unless index_scripts is NULL, a table that cannot get the primary's indexes is replaced.
+CREATE OR REPLACE FUNCTION twoshape.rename_partition(
+  old_name text, new_name text, index_names jsonb, index_scripts jsonb
+) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   renamed_id constant oid := old_name::regclass;
+  dropped_ids oid[];
+  missing_definitions text[];
 BEGIN
-  IF EXISTS (SELECT FROM twoshape.list_index_definitions(renamed_id)
-               FULL JOIN jsonb_each_text(index_names) ON key = definition WHERE key IS NULL OR definition IS NULL) THEN
-    UPDATE twoshape.followed_tables SET shared_id = gen_random_uuid() WHERE table_id = renamed_id;
+  SELECT array_agg(index_id) FILTER (WHERE key IS NULL), array_agg(key) FILTER (WHERE definition IS NULL)
+  INTO dropped_ids, missing_definitions
+  FROM twoshape.list_index_definitions(renamed_id) FULL JOIN jsonb_each_text(index_names) ON key = definition
+  WHERE index_scripts IS NOT NULL;
+  IF NOT index_scripts ?& missing_definitions
+    OR EXISTS (SELECT FROM pg_index WHERE indexrelid = ANY (dropped_ids) AND indisreplident) THEN
+    PERFORM twoshape.unpair_table(renamed_id);
     RETURN;
   END IF;
-  PERFORM twoshape.set_table_names(renamed_id, new_name, index_names);
-  UPDATE twoshape.followed_tables SET former_name = old_name WHERE table_id = renamed_id;
+  BEGIN
+    PERFORM twoshape.run_script('DROP INDEX ' || id::regclass) FROM unnest(dropped_ids) AS id;
+    PERFORM twoshape.set_table_names(renamed_id, new_name, index_names);
+    PERFORM twoshape.run_script(index_scripts ->> definition) FROM unnest(missing_definitions) AS definition;
+    UPDATE twoshape.followed_tables SET former_name = old_name WHERE table_id = renamed_id;
+  EXCEPTION WHEN dependent_objects_still_exist OR integrity_constraint_violation OR data_exception THEN
+    -- A constraint needs a dropped index, or a new one does not fit the rows that later writes will change.
+    PERFORM twoshape.unpair_table(renamed_id);
+  END;
 END $$;
 
--- Unless is_confirmed, each renamed table gets its former name again, and an id of its own.
+-- Unless is_confirmed, each renamed table gets its former name again, and is replaced.
 CREATE OR REPLACE FUNCTION twoshape.finish_renames(is_confirmed boolean) RETURNS void LANGUAGE sql AS $$
-  SELECT twoshape.set_table_names(table_id, former_name, '{}')
+  SELECT twoshape.set_table_names(table_id, former_name, '{}'), twoshape.unpair_table(table_id)
   FROM twoshape.followed_tables JOIN pg_class ON oid = table_id WHERE former_name IS NOT NULL AND NOT is_confirmed;
-  UPDATE twoshape.followed_tables
-  SET former_name = NULL, shared_id = CASE WHEN is_confirmed THEN shared_id ELSE gen_random_uuid() END
-  WHERE former_name IS NOT NULL;
+  UPDATE twoshape.followed_tables SET former_name = NULL WHERE former_name IS NOT NULL;
 $$;
+
+-- Precedes the drop of the standby's table. If the primary still has that table, a promotion before the end of its
+-- next copy would lose every row. primary_ids is the result of read_followed_tables().
+CREATE OR REPLACE FUNCTION twoshape.retain_rows(dropped_id regclass, primary_ids jsonb) RETURNS void
+LANGUAGE plpgsql STRICT ${row-text-settings} AS $$
+DECLARE
+  original record;
+BEGIN
+  DELETE FROM twoshape.retained_rows AS retained USING twoshape.control
+  WHERE retained.copy_id = control.copy_id AND shared_id NOT IN (SELECT value::uuid FROM jsonb_each_text(primary_ids));
+  FOR original IN
+    SELECT key AS name, value::uuid AS id FROM jsonb_each_text(primary_ids), twoshape.followed_tables
+      JOIN pg_subscription_rel ON srrelid = table_id AND srsubstate = 'r'
+    WHERE table_id = dropped_id AND value::uuid = coalesce(former_shared_id, shared_id)
+  LOOP
+    EXECUTE format('INSERT INTO twoshape.retained_rows SELECT (SELECT copy_id FROM twoshape.control), $1, $2, (t.*)::text
+                    FROM ONLY %s AS t', dropped_id) USING original.id, original.name;
+  END LOOP;
+END $$;
+
+-- For the operator, after a promotion. Inserts the rows of retain_rows() as the stream would, and returns their number.
+-- A row that the table has already stays unchanged.
+CREATE OR REPLACE FUNCTION twoshape.restore_rows(retained_name text, OUT row_count bigint)
+LANGUAGE plpgsql ${row-text-settings} AS $$
+DECLARE
+  caller_role constant text := current_setting('session_replication_role');
+BEGIN
+  PERFORM twoshape.try_setting('session_replication_role', 'replica');
+  EXECUTE format(
+    'WITH restored AS (DELETE FROM twoshape.retained_rows WHERE table_name = $1 RETURNING row_text::%1$s AS value)
+     INSERT INTO %1$s (%2$s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM (SELECT (value).* FROM restored) AS t %3$s',
+    retained_name::regclass,
+    (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
+     WHERE attrelid = retained_name::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+    -- ON CONFLICT refuses a deferrable constraint.
+    (SELECT 'ON CONFLICT DO NOTHING' FROM pg_index WHERE indrelid = retained_name::regclass HAVING bool_and(indimmediate)))
+  USING retained_name;
+  GET DIAGNOSTICS row_count = ROW_COUNT;
+  PERFORM twoshape.try_setting('session_replication_role', caller_role);
+END $$;

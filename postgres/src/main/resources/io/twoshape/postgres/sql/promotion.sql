@@ -244,7 +244,7 @@ BEGIN
       SELECT CASE WHEN sender = own_site OR stored.is_fenced OR stored.is_serving THEN stored.connect_roles
                   ELSE grants END
       FROM (SELECT) AS one LEFT JOIN twoshape.list_carried_states() ON true ORDER BY state_epoch DESC LIMIT 1);
-  PERFORM twoshape.retain_mirrors();
+  PERFORM twoshape.retain_mirrors(), twoshape.release_rows();
   PERFORM twoshape.stop_replication(stream_name);
   DELETE FROM twoshape.timeline;
   PERFORM twoshape.install_epoch(command_term, promoted_epoch - 1, promoted_epoch, '', '');
@@ -289,11 +289,22 @@ CREATE OR REPLACE FUNCTION twoshape.find_incomplete_reason(copy_epoch bigint) RE
      WHERE NOT EXISTS (SELECT FROM twoshape.list_carried_states() WHERE state_epoch >= copy_epoch)))
 $$;
 
+-- Lists the shared ids whose rows in retained_rows a complete copy has superseded.
+CREATE OR REPLACE FUNCTION twoshape.list_recopied_ids() RETURNS SETOF uuid LANGUAGE sql AS $$
+  SELECT shared_id FROM twoshape.followed_tables AS copied JOIN pg_subscription_rel ON srrelid = table_id AND srsubstate = 'r'
+  WHERE EXISTS (TABLE twoshape.retained_rows) AND (SELECT copy_id FROM twoshape.control) = (
+    SELECT copy_id FROM twoshape.retained_rows WHERE shared_id = copied.shared_id LIMIT 1)
+$$;
+
 -- Lists what the operator must check after a promotion of this database.
 CREATE OR REPLACE FUNCTION twoshape.list_promotion_warnings() RETURNS SETOF text LANGUAGE sql AS $$
   WITH sender AS (SELECT * FROM twoshape.heartbeats ORDER BY carried_epoch DESC NULLS LAST LIMIT 1)
   SELECT format('every row of table %s may be lost, because the stream had not begun to carry it', name)
   FROM twoshape.list_lost_tables() AS name
+  UNION ALL
+  SELECT format('the rows that table %s had before a job renamed it are kept, without later writes; to insert them, run '
+                'SELECT twoshape.restore_rows(%1$L) after the promotion', table_name)
+  FROM twoshape.retained_rows WHERE shared_id NOT IN (SELECT twoshape.list_recopied_ids()) GROUP BY table_name
   UNION ALL
   SELECT 'the stream has reconnected, and no audit has shown that it missed no commit'
   FROM twoshape.control, sender

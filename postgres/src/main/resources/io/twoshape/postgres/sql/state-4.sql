@@ -193,8 +193,22 @@ ALTER TABLE twoshape.control ADD skipped_ddl_lines int[] NOT NULL DEFAULT '{}';
 CREATE TABLE twoshape.followed_tables (
   table_id oid PRIMARY KEY,
   shared_id uuid,
-  former_name text                           -- set from the standby's rename until the stream has passed the primary's
+  former_name text,                          -- set from the standby's rename until the stream has passed the primary's
+  former_shared_id uuid                      -- set if the standby has given up a rename, and must replace the table
 );
+
+-- Not replicated. The rows of a table that the standby is copying again. See retain_rows().
+CREATE TABLE twoshape.retained_rows (
+  copy_id uuid NOT NULL,
+  shared_id uuid NOT NULL,
+  table_name text NOT NULL,                  -- at the primary
+  row_text text NOT NULL
+);
+CREATE INDEX ON twoshape.retained_rows (shared_id);
+ALTER TABLE twoshape.retained_rows REPLICA IDENTITY FULL;
+
+-- pg_restore refreshes it after every table, index and trigger, also with several jobs.
+CREATE MATERIALIZED VIEW twoshape.restore_marker AS SELECT true AS is_complete;
 
 -- A user's publication FOR ALL TABLES would otherwise make its deletes fail.
 ALTER TABLE twoshape.pending_audits REPLICA IDENTITY FULL;
