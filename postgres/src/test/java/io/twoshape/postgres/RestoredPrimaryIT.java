@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -110,6 +111,51 @@ final class RestoredPrimaryIT {
       shard.startNextTerm();
       shard.awaitEpoch(Site.A);
       shard.waitUntil(() -> getState(shard) == State.DIVERGED);
+    }
+  }
+
+  @Test
+  void backupFromBeforeTheCopyHoldsADetachWhileTheStandbyIsUnreachable() throws Exception {
+    try (RestoreFixture fixture = new RestoreFixture()) {
+      DrivenShard shard = fixture.shard;
+      MoveFixture move = fixture.move;
+      shard.createTables(MoveFixture.NOTES);
+      shard.setPaused(true);
+      shard.startMigration(MoveFixture.PLAN);
+      shard.waitUntil(() -> shard.describeDivergenceRisk().isEmpty());
+      // The primary has kept running, so it has lost nothing.
+      assertThat(inspectWithoutStandby(move)).isEmpty();
+
+      RestoreFixture.Backup backup = fixture.takeBackup();
+      shard.setPaused(false);
+      move.runSql(Site.A, "app", "INSERT INTO notes VALUES (1)");
+      shard.waitUntil(() -> shard.getStatus(Site.A) != null && getState(shard) == State.STREAMING);
+      move.endTerm();
+      fixture.restoreBackup(Site.A, backup);
+
+      assertThat(inspectWithoutStandby(move)).contains("restarted or restored");
+      assertThat(shard.queryAsAdmin(Site.B, "TABLE notes")).hasSize(1);
+    }
+  }
+
+  /** Returns a new leader's first verdict on a detach, while site B refuses its connections. */
+  private static String inspectWithoutStandby(MoveFixture move) {
+    DrivenShard shard = move.shard();
+    move.endTerm();
+    try (SqlSession admin = shard.getServer(Site.B).connect("postgres", "admin")) {
+      String command = "ALTER DATABASE " + move.getDatabase(Site.B) + " ALLOW_CONNECTIONS ";
+      admin.execute(command + false);
+      try {
+        shard.startNextTerm();
+        AtomicReference<String> risk = new AtomicReference<>();
+        shard.waitUntil(
+            () ->
+                !risk.updateAndGet(_ -> shard.describeDivergenceRisk())
+                    .matches("has not been inspected yet|the primary does not answer"));
+        return risk.get();
+      } finally {
+        admin.execute(command + true);
+      }
     }
   }
 
