@@ -3,6 +3,7 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.SqlSession;
@@ -152,6 +153,50 @@ final class ConnectionFormsIT {
       try (DrivenShard shard = new DrivenShard(server, target)) {
         shard.createTables(MoveFixture.NOTES + MoveRoundTrip.CUSTOMERS);
         MoveRoundTrip.assertRoundTrip(shard, MoveRoundTrip.PLAN);
+      }
+    }
+  }
+
+  @Test
+  void eventTriggerLogsNoPassword() throws Exception {
+    try (TestServer target = TestServer.create();
+        MoveFixture move = new MoveFixture(new DrivenShard(server, target))) {
+      DrivenShard shard = move.shard();
+      shard.createTables(MoveFixture.NOTES);
+      move.runSql(
+          Site.A,
+          "admin",
+          """
+          CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN RAISE LOG 'saw %', tg_tag; END$$;
+          ALTER FUNCTION log_ddl OWNER TO owner; CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl();
+          REVOKE SET ON PARAMETER session_replication_role FROM twoshape
+          """);
+      String plan = "{name: move, target_site: b, waive: [{check: event-trigger-privilege}]}";
+      String remedy =
+          "GRANT SET ON PARAMETER session_replication_role TO twoshape";
+      assertThat(shard.inspectPlan(plan).blockers()).singleElement().asString().contains(remedy);
+
+      move.runSql(Site.A, "admin", remedy);
+
+      assertThat(shard.inspectPlan(plan).blockers()).isEmpty();
+      assertThat(Files.readString(server.directory.resolve("log")))
+          .contains("saw CREATE SUBSCRIPTION")
+          .doesNotContain("secret");
+    }
+  }
+
+  @Test
+  void addressThatLeadsASubscriberToItselfIsRefused() throws Exception {
+    try (TestServer target = TestServer.create()) {
+      server.setUrlParameters(Map.of("subscription_port", Integer.toString(target.port)));
+      try (MoveFixture move = new MoveFixture(new DrivenShard(server, target))) {
+        move.shard().createTables(MoveFixture.NOTES);
+        move.runSql(Site.B, "admin", "CREATE DATABASE " + move.getDatabase(Site.A));
+
+        assertThat(move.shard().inspectPlan(MoveFixture.PLAN).blockers())
+            .singleElement()
+            .asString()
+            .contains("[subscription-connection] shard 0 at site b", "is that server itself");
       }
     }
   }

@@ -18,10 +18,25 @@ import java.util.function.Function;
 /** The definition of the subscription through which the other site reads site {@code publisher}. */
 record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sessions) {
   /**
-   * A failed connection, one that the publisher accepts without its password, a timeout, and a
-   * missing privilege.
+   * A failed connection, one that the publisher accepts without its password, a timeout, a
+   * missing privilege, and an event trigger.
    */
-  private static final Set<String> CONNECTION_STATES = Set.of("08006", "2F003", "57014", "42501");
+  private static final Set<String> CONNECTION_STATES = Set.of("08006", "2F003", "57014", "42501", SecretStatement.WOULD_FIRE_TRIGGER);
+
+  private static final String START_TIME_QUERY =
+      "SELECT extract(epoch FROM pg_postmaster_start_time())";
+
+  /** Two servers on one machine can share a port if each has its own address or socket directory. */
+  private static final String IS_OWN_ADDRESS =
+      """
+      SELECT port = current_setting('port')::int AND CASE
+        WHEN host ^@ '/' THEN inet_server_addr() IS NOT NULL AND host(inet_server_addr()) !~ '^(127\\.|::1$)'
+        WHEN host ~ '^(127\\.|::1$)' THEN listeners && ARRAY['*', '0.0.0.0', '::', host]
+          OR host IN ('127.0.0.1', '::1') AND 'localhost' = ANY (listeners)
+        ELSE host = 'localhost' END
+      FROM (VALUES (lower(?::text), ?::int)) AS address (host, port),
+        regexp_split_to_array(current_setting('listen_addresses'), '[, ]+') AS listeners
+      """;
 
   /** Without {@code hasTimeout}, the publisher keeps a subscriber that does not answer. */
   String formatConnection(boolean hasTimeout) {
@@ -66,9 +81,28 @@ record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sess
         "CREATE SUBSCRIPTION twoshape_trial CONNECTION %s PUBLICATION twoshape_trial WITH (create_slot = false, slot_name = NONE, enabled = false, copy_data = false)"
             .formatted(Sql.quoteText(formatConnection(true)));
     return Trial.findSecretFailure(subscriber, creation)
-        .flatMap(failure -> describeFailure(subscriber, failure))
+        .map(failure -> describeFailure(subscriber, failure))
+        .orElseGet(() -> findOwnAddress(subscriber))
         .stream()
         .toList();
+  }
+
+  /** The trial also passes if the subscriber's own server has that role and database. */
+  private Optional<Finding> findOwnAddress(SqlSession subscriber) {
+    SqlSession source = sessions.apply(publisher);
+    if (subscriber.queryTexts(START_TIME_QUERY).equals(source.queryTexts(START_TIME_QUERY))) {
+      return Optional.empty();
+    }
+    return shard
+        .getUrl(publisher)
+        .listSubscriberAddresses(source.findServerUrl().getSingleAddress())
+        .stream()
+        .filter(address -> subscriber.queryBoolean(IS_OWN_ADDRESS, address.host(), address.port()))
+        .findFirst()
+        .map(
+            address ->
+                Check.SUBSCRIPTION_CONNECTION.createFinding(
+                    shard.getUrl(publisher), "on its machine, " + address + " is that server itself"));
   }
 
   private Optional<Finding> describeFailure(SqlSession subscriber, Trial.Failure failure) {

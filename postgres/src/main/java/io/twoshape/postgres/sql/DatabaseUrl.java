@@ -149,6 +149,16 @@ public record DatabaseUrl(
    * only {@code primary}, because a subscription has one password, and no connection timeout.
    */
   public String formatSubscriberConnectionString(Address primary) {
+    return formatSettings(getSubscriberSettings(primary));
+  }
+
+  /** Returns the addresses in {@link #formatSubscriberConnectionString}. */
+  public List<Address> listSubscriberAddresses(Address primary) {
+    Map<String, String> values = getSubscriberSettings(primary);
+    return parseAddresses(values.getOrDefault("host", ""), values.getOrDefault("port", ""));
+  }
+
+  private Map<String, String> getSubscriberSettings(Address primary) {
     Map<String, String> values = getClientSettings();
     if (!parameters.containsKey("subscription_host")
         && !parameters.containsKey("subscription_port")) {
@@ -156,7 +166,7 @@ public record DatabaseUrl(
     }
     Maps.filterKeys(parameters, SUBSCRIPTION_NAMES::contains)
         .forEach((name, value) -> values.put(name.substring(SUBSCRIPTION_PREFIX.length()), value));
-    return formatSettings(values);
+    return values;
   }
 
   private Map<String, String> getClientSettings() {

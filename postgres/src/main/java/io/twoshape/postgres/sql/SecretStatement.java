@@ -5,6 +5,9 @@ public final class SecretStatement {
   /** The SQLSTATE if pg_stat_statements would record the text, and the role cannot prevent that. */
   public static final String WOULD_BE_RECORDED = "TS020";
 
+  /** The SQLSTATE if an event trigger would fire within EXECUTE, and the role cannot skip it. */
+  public static final String WOULD_FIRE_TRIGGER = "TS021";
+
   /**
    * A PL/pgSQL block that runs the staged statement once. Every message from within EXECUTE has
    * that text in its context, whereas one from within an SQL function has only the function's name.
@@ -13,6 +16,8 @@ public final class SecretStatement {
       """
       DECLARE
         body text := current_setting('twoshape.staged_statement');
+        caller_role text := current_setting('session_replication_role');
+        trigger_name text;
       BEGIN
         IF current_setting('pg_stat_statements.track', true) = 'all' AND current_setting('pg_stat_statements.track_utility', true) = 'on' THEN
           BEGIN
@@ -26,7 +31,23 @@ public final class SecretStatement {
           SET LOCAL event_triggers = off;
         END IF;
         SET LOCAL check_function_bodies = off;
+        IF current_setting('event_triggers', true) IS DISTINCT FROM 'off' AND EXISTS (SELECT FROM pg_event_trigger) THEN
+          IF has_parameter_privilege('session_replication_role', 'SET') THEN
+            SET LOCAL session_replication_role = replica;
+          END IF;
+          SELECT min(quote_ident(evtname)) INTO trigger_name FROM pg_event_trigger
+          WHERE evtevent ^@ 'ddl_command' AND coalesce('CREATE FUNCTION' = ANY (evttags), true)
+            AND evtenabled::text IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END);
+          IF trigger_name IS NOT NULL THEN
+            RAISE 'a message of event trigger % would log the password of the subscription; disable it or, as a superuser, run GRANT SET ON PARAMETER session_replication_role TO %',
+              trigger_name, quote_ident(current_user)
+            USING ERRCODE = 'TS021';
+          END IF;
+        END IF;
         EXECUTE format('CREATE FUNCTION pg_temp.twoshape_statement() RETURNS void LANGUAGE sql AS %L', body);
+        IF current_setting('session_replication_role') <> caller_role THEN
+          PERFORM set_config('session_replication_role', caller_role, true);
+        END IF;
         EXECUTE 'SELECT pg_temp.twoshape_statement()';
         DROP FUNCTION pg_temp.twoshape_statement();
         PERFORM set_config('twoshape.staged_statement', '', false), pg_stat_force_next_flush();
