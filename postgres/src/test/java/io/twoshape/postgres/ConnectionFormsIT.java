@@ -172,8 +172,7 @@ final class ConnectionFormsIT {
           REVOKE SET ON PARAMETER session_replication_role FROM twoshape
           """);
       String plan = "{name: move, target_site: b, waive: [{check: event-trigger-privilege}]}";
-      String remedy =
-          "GRANT SET ON PARAMETER session_replication_role TO twoshape";
+      String remedy = "GRANT SET ON PARAMETER session_replication_role TO twoshape";
       assertThat(shard.inspectPlan(plan).blockers()).singleElement().asString().contains(remedy);
 
       move.runSql(Site.A, "admin", remedy);

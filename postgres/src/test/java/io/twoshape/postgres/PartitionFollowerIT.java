@@ -145,7 +145,9 @@ final class PartitionFollowerIT {
         "INSERT INTO parcels VALUES (2); ALTER TABLE parcels_current RENAME TO parcels_old; INSERT INTO parcels VALUES (3)");
   }
 
-  /** A promotion loses a table's later writes from the drop of its copy until the end of the next. */
+  /**
+   * A promotion loses a table's later writes from the drop of its copy until the end of the next.
+   */
   private static void assertStandbyKeepsTable(String... jobs) throws Exception {
     try (DrivenShard shard = new DrivenShard()) {
       MoveFixture move = new MoveFixture(shard);

@@ -146,7 +146,8 @@ final class RestoredContractIT {
       shard.waitUntil(
           () -> shard.hasEpoch(Site.A) || shard.listProblems().toString().contains("restored"));
       assertThat(shard.hasEpoch(Site.A)).as("the step has run without the triggers").isFalse();
-      server.runProgram("pg_restore", "-Uadmin", "--section=post-data", "-j2", "-d", database, dump);
+      server.runProgram(
+          "pg_restore", "-Uadmin", "--section=post-data", "-j2", "-d", database, dump);
 
       shard.awaitEpoch(Site.A);
       assertThat(fixture.readContents(Site.A)).isEqualTo(expected);

@@ -249,7 +249,9 @@ final class SitePromotionIT {
             PARTITION BY LIST (day);
             CREATE TABLE logs_1 PARTITION OF logs FOR VALUES IN (1); INSERT INTO logs VALUES (1, '[2:3]={0.1,-0}');
             """
-            + (job.startsWith("DROP") ? "CREATE TABLE logs_3 PARTITION OF logs DEFAULT" : "SELECT"));
+            + (job.startsWith("DROP")
+                ? "CREATE TABLE logs_3 PARTITION OF logs DEFAULT"
+                : "SELECT"));
     move.prepareCutover();
     String query = "SELECT logs::text FROM logs";
     List<String> earlierRows = shard.queryAsAdmin(Site.A, query);

@@ -69,10 +69,8 @@ public final class ProblemRowLister {
 
   private static void printTable(
       RowSource source, Table table, RowProblem problem, boolean printsName) {
-    // The purge of a restored shard can have kept the old values of lossy rows.
-    boolean outlastsContract =
-        problem == RowProblem.UNPARSED
-            || (problem == RowProblem.LOSSY && !table.retiredShapes().isEmpty());
+    // A restored shard can have lossy or failed rows of a migration that has ended.
+    boolean outlastsContract = problem == RowProblem.UNPARSED || !table.retiredShapes().isEmpty();
     if (!outlastsContract && table.migration() == null) {
       throw CommandException.forFailure(
           "table "

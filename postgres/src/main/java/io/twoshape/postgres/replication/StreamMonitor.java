@@ -76,7 +76,7 @@ public final class StreamMonitor extends Reconciler {
           StandbyObserver.findFailedStep(getSession(site))
                   .orElse(
                       stream
-                          + " keeps failing to apply a change; correct the error that this server's log shows, such as DDL that ran at one site only")
+                          + " keeps failing to apply a change; correct the error that this server's log shows: run any DDL that this site lacks, or undo DDL that ran here too early until the earlier writes have arrived")
               + ", or, "
               + MoveChecks.NEW_COPY);
     }

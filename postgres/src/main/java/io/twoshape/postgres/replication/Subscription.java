@@ -18,15 +18,18 @@ import java.util.function.Function;
 /** The definition of the subscription through which the other site reads site {@code publisher}. */
 record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sessions) {
   /**
-   * A failed connection, one that the publisher accepts without its password, a timeout, a
-   * missing privilege, and an event trigger.
+   * A failed connection, one that the publisher accepts without its password, a timeout, a missing
+   * privilege, and an event trigger.
    */
-  private static final Set<String> CONNECTION_STATES = Set.of("08006", "2F003", "57014", "42501", SecretStatement.WOULD_FIRE_TRIGGER);
+  private static final Set<String> CONNECTION_STATES =
+      Set.of("08006", "2F003", "57014", "42501", SecretStatement.WOULD_FIRE_TRIGGER);
 
   private static final String START_TIME_QUERY =
       "SELECT extract(epoch FROM pg_postmaster_start_time())";
 
-  /** Two servers on one machine can share a port if each has its own address or socket directory. */
+  /**
+   * Two servers on one machine can share a port if each has its own address or socket directory.
+   */
   private static final String IS_OWN_ADDRESS =
       """
       SELECT port = current_setting('port')::int AND CASE
@@ -102,7 +105,8 @@ record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sess
         .map(
             address ->
                 Check.SUBSCRIPTION_CONNECTION.createFinding(
-                    shard.getUrl(publisher), "on its machine, " + address + " is that server itself"));
+                    shard.getUrl(publisher),
+                    "on its machine, " + address + " is that server itself"));
   }
 
   private Optional<Finding> describeFailure(SqlSession subscriber, Trial.Failure failure) {
