@@ -40,6 +40,24 @@ final class DatabaseEncodingIT {
   }
 
   @Test
+  void rowWhoseKeyHasNoUtf8FormIsRefined() {
+    recreateDatabase(Site.A, "WIN1252");
+    shard.startNextTerm();
+    shard.createTables(
+        "CREATE TABLE t (name text PRIMARY KEY, address text); INSERT INTO t VALUES (%s, '1 Elm St, Boston, MA 02108')"
+            .formatted(UNREADABLE));
+    shard.startMigration(ShapeFixture.readAddressPlan());
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    SqlSession app = shard.connect(Site.A, "app", "public");
+    app.execute(
+        "INSERT INTO t SELECT unnest(ARRAY[%s || '\\\"', 'a']), '2 Oak Ave, Salem, OR 97301'"
+            .formatted(UNREADABLE));
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(app.queryTexts("SELECT city FROM t ORDER BY 1"))
+        .containsExactly("Boston", "Salem", "Salem");
+  }
+
+  @Test
   void keyWithoutAUtf8FormStopsNoVerification() {
     recreateDatabase(Site.A, "SQL_ASCII");
     recreateDatabase(Site.B, "SQL_ASCII");

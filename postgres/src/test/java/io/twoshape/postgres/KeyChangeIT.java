@@ -3,10 +3,11 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The owner changes the primary key, by which the queue names rows, during a migration. */
 final class KeyChangeIT extends ShapeFixture {
@@ -45,7 +46,6 @@ final class KeyChangeIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("the refined city")
   void rowWhoseKeyHasAnArrayOfTheJsonValueNullIsRefined() {
     migrateTo(
         Phase.DUAL_SHAPE,
@@ -56,6 +56,34 @@ final class KeyChangeIT extends ShapeFixture {
     assertThat(newApp.queryTexts("SELECT city FROM t"))
         .as("the refined city")
         .containsExactly("Salem");
+  }
+
+  /** The two keys of each case have the same JSON. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "jsonb[] | {\"null\"} | {NULL}",
+        "jsonb[] | {\"[1]\"} | {{1}}",
+        "int[] | [0:0]={7} | {7}",
+        "documents | {\"null\"} | {NULL}",
+        "pair | (1,null) | (1,)"
+      })
+  void rowsWhoseKeysHaveTheSameJsonAreBothRefined(
+      String type, String insertedKey, String storedKey) {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        """
+        CREATE DOMAIN documents AS jsonb[]; CREATE TYPE pair AS (id int, document jsonb);
+        CREATE TABLE t (key %s PRIMARY KEY, address text); INSERT INTO t VALUES ('%s', '1 Elm St, Boston, MA 02108')
+        """
+            .formatted(type, storedKey),
+        readAddressPlan());
+    oldApp.execute(
+        "INSERT INTO t VALUES ('%s', '2 Oak Ave, Salem, OR 97301')".formatted(insertedKey));
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT city FROM t")).containsOnly("Boston", "Salem");
   }
 
   @Test

@@ -2,12 +2,14 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.sun.management.ThreadMXBean;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.RowProblem;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,23 @@ final class RefinementRaceIT extends ShapeFixture {
       return new Save("UPDATE t SET " + assignments + " WHERE id = %d", earlyResult, lateResult);
     }
 
+    /** No row takes the first action, which assigns {@code otherAssignments}. */
+    static Save createMerge(
+        String otherAssignments, String assignments, String earlyResult, String lateResult) {
+      return new Save(
+          """
+          MERGE INTO t USING (SELECT %%d AS key) AS saved ON id = key WHEN MATCHED AND key < 0 THEN UPDATE SET %s
+          WHEN MATCHED THEN /* unit = 'a', */ UPDATE SET %s"""
+              .formatted(otherAssignments, assignments),
+          earlyResult,
+          lateResult);
+    }
+
+    /** {@code template} runs the statement, which is its argument. */
+    Save wrapStatement(String template) {
+      return new Save(template.formatted(statement), earlyResult, lateResult);
+    }
+
     static Save createWholeRowUpdate(String columns) {
       return createUpdate(
           "(%1$s) = (SELECT %1$s FROM loaded WHERE loaded.id = t.id)".formatted(columns),
@@ -48,6 +67,9 @@ final class RefinementRaceIT extends ShapeFixture {
           SPLIT);
     }
   }
+
+  private static final Save PARTIAL_MERGE =
+      Save.createMerge("unit = NULL", DENVER_FIELDS, DENVER, REFUSED);
 
   private static final List<Save> SAVES =
       List.of(
@@ -74,7 +96,23 @@ final class RefinementRaceIT extends ShapeFixture {
           Save.createUpdate("address_unparsed = 'barn'", "barn", REFUSED),
           Save.createUpdate("unit = 'Apt 5'", REFUSED, SPLIT.replace("4B", "5")),
           Save.createUpdate("unit = NULL", NOT_SPLIT, SPLIT.replace("Apt 4B|", "")),
-          Save.createUpdate("scan_count = 1", SPLIT, SPLIT));
+          Save.createUpdate("scan_count = 1", SPLIT, SPLIT),
+          PARTIAL_MERGE,
+          PARTIAL_MERGE.wrapStatement("DO $$ BEGIN EXECUTE 'ME' || substr($m$%s$m$, 3); END $$"),
+          PARTIAL_MERGE.wrapStatement("PREPARE save_%%1$d AS %s; EXECUTE save_%%1$d"),
+          PARTIAL_MERGE.wrapStatement(
+              "CREATE OR REPLACE PROCEDURE pg_temp.save_row() LANGUAGE sql AS $$ %s $$; CALL pg_temp.save_row()"),
+          Save.createMerge(
+              DENVER_FIELDS + ", unit = NULL",
+              "unit = NULL",
+              NOT_SPLIT,
+              SPLIT.replace("Apt 4B|", "")),
+          Save.createMerge(
+              "scan_count = 1",
+              "(\"street\", UNIT, city, region, postal_code, address_unparsed) = ('88 Pine St', 'Apt 5', 'Seattle', 'WA', '98101', NULL)",
+              SPLIT.replace("4B", "5"),
+              SPLIT.replace("4B", "5")),
+          Save.createMerge(DENVER_FIELDS + ", unit = NULL", "scan_count = 1", SPLIT, SPLIT));
 
   private static final List<Save> TABLE_SAVES =
       List.of(
@@ -140,16 +178,21 @@ final class RefinementRaceIT extends ShapeFixture {
     assertThat(shard.verifyRows().mismatch()).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure("the row that was loaded before its refinement, and saved after contract")
-  void loadedTextIsSplitAfterContract() {
-    migrateTo(Phase.SITE_CUTOVER, TABLE, readAddressPlan());
-    newApp.execute("INSERT INTO public.t VALUES (1, ?); CREATE TEMP TABLE loaded AS TABLE t", TEXT);
+  @ParameterizedTest
+  @ValueSource(strings = {"", TABLE_ACCESS})
+  void loadedTextIsSplitAfterContract(String access) {
+    migrateTo(Phase.SITE_CUTOVER, TABLE, readAddressPlan() + access);
+    newApp.execute(
+        "INSERT INTO public.t SELECT generate_series(0, ? - 1), ?; CREATE TEMP TABLE loaded AS TABLE t",
+        SAVES.size(),
+        TEXT);
     shard.advanceTo(Phase.CONTRACT);
-    newApp.execute(SAVES.getFirst().statement().formatted(1));
-    assertThat(readRow(1))
-        .as("the row that was loaded before its refinement, and saved after contract")
-        .isEqualTo(SPLIT);
+    for (int id = 0; id < SAVES.size(); id++) {
+      String error = trySave(SAVES.get(id), id);
+      assertThat(error.isEmpty() ? readRow(id) : error)
+          .as("row %d after %s", id, SAVES.get(id).statement())
+          .isEqualTo(SAVES.get(id).lateResult());
+    }
   }
 
   @Test
@@ -208,12 +251,26 @@ final class RefinementRaceIT extends ShapeFixture {
     assertThat(newApp.queryLong("SELECT count(*) FROM t WHERE address_unparsed = " + longText))
         .isEqualTo(2);
     assertThat(shard.verifyRows().unparsedCount()).isEqualTo(2);
+
+    // The list reads each row's text on this thread, through the same expression as refinement.
+    int byteCount = 20_000_000;
+    oldApp.execute("INSERT INTO t VALUES (4, repeat('x', ?))", byteCount);
+    awaitRefinement();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     assertThat(listProblemKeys(RowProblem.FAILED)).isEmpty();
+    long startByteCount = threads.getCurrentThreadAllocatedBytes();
+    assertThat(listProblemKeys(RowProblem.FAILED)).isEmpty();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startByteCount)
+        .isBetween(1L, (long) byteCount);
   }
 
   private String trySave(Save save, int id) {
     try {
-      newApp.execute(save.statement().formatted(id));
+      // Each statement is sent by itself, so that the text of the next one does not contain it.
+      for (String statement :
+          Splitter.onPattern("; (?=EXECUTE|CALL)").split(save.statement().formatted(id))) {
+        newApp.execute(statement);
+      }
       return "";
     } catch (DatabaseException e) {
       return e.getSqlState();

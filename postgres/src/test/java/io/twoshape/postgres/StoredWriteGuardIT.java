@@ -25,6 +25,9 @@ final class StoredWriteGuardIT extends ShapeFixture {
         List.of(
             SAVE,
             SAVE.replace("UPDATE t", "UPDATE t_low"),
+            SAVE + ", id = id + 10",
+            SAVE + ", id = id + 100",
+            "DO $$ BEGIN " + SAVE + ", id = id + 100; END $$",
             "UPDATE t SET address = 'a', twoshape_5_tag = 0 WHERE id = 1",
             "PREPARE save_row AS " + SAVE + "; EXECUTE save_row",
             "DO $$ BEGIN " + SAVE + "; END $$",
@@ -75,5 +78,18 @@ final class StoredWriteGuardIT extends ShapeFixture {
 
     assertThat(newApp.queryTexts(READ)).containsExactly("(1,5400,8)", "(2,5400,8)");
     assertRefused(oldApp, SAVE, REFUSAL);
+    assertRefused(oldApp, "UPDATE t SET twoshape_5_tag = NULL", REFUSAL);
+  }
+
+  @Test
+  void oldShapeWritesPassAfterAKeyChangeThroughTheView() {
+    oldApp.execute(
+        """
+        UPDATE t_v2.t SET grams = 6400, id = CASE id WHEN 1 THEN 101 ELSE 3 END; INSERT INTO t VALUES (4, 7);
+        UPDATE t SET id = 104, weight = 8, twoshape_4_grams = 0 WHERE id = 4
+        """);
+
+    assertThat(newApp.queryTexts(READ))
+        .containsExactly("(3,6400,7)", "(101,6400,7)", "(104,8000,0)");
   }
 }

@@ -74,7 +74,27 @@ record RetiredValues(SqlSession session, ShapeLayout layout, ContractedNames nam
                     getSchema()));
       }
     }
-    return script + formatInsertTrigger(omitted) + formatDerivationTrigger();
+    return script
+        + formatInsertTrigger(omitted)
+        + formatRefinedRowTriggers()
+        + formatDerivationTrigger();
+  }
+
+  /** A client may have loaded its row before the refinement, and save it after contract. */
+  private String formatRefinedRowTriggers() {
+    List<RefinedRowGuard> guards = listRefinedRowGuards();
+    TableTriggers triggers = new TableTriggers(layout, getSchema());
+    return (guards.isEmpty() ? "" : new StampMarks(layout, getSchema()).formatFunction())
+        + guards.stream()
+            .map(guard -> guard.formatTriggers(triggers, names::renameReferences))
+            .collect(Collectors.joining());
+  }
+
+  private List<RefinedRowGuard> listRefinedRowGuards() {
+    return layout.listTranslations().stream()
+        .filter(Translation::isDeferred)
+        .map(translation -> new RefinedRowGuard(layout, translation))
+        .toList();
   }
 
   /**
@@ -177,7 +197,10 @@ record RetiredValues(SqlSession session, ShapeLayout layout, ContractedNames nam
                     ? "false"
                     : TranslationFunctions.formatDifference(assignable, "NEW", "OLD"),
                 REFUSAL,
-                formatDerivations(false),
+                listRefinedRowGuards().stream()
+                        .map(RefinedRowGuard::formatCheck)
+                        .collect(Collectors.joining())
+                    + formatDerivations(false),
                 STAMP,
                 new RowStamp(layout).formatContractedValue("NEW"));
     return "CREATE FUNCTION %s RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %s;\n"

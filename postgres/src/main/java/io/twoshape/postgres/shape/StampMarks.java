@@ -8,12 +8,18 @@ import java.util.List;
  * Finds an update that assigns one column and omits another. A trigger on the first appends a mark
  * to the {@link RowStamp}, a trigger on the second removes it, and the row trigger refuses an
  * update that still has it.
+ *
+ * @param schema gets the removing function
  */
-record StampMarks(ShapeLayout layout) {
+record StampMarks(ShapeLayout layout, String schema) {
   /** Ends the name of each removing trigger. Its mode makes the standby's apply worker skip it. */
   static final String REMOVAL_SUFFIX = "_unmark";
 
   private static final String STAMP = "NEW." + RowStamp.COLUMN.quoteName();
+
+  StampMarks(ShapeLayout layout) {
+    this(layout, ShapeLayout.formatFunctionSchema(layout.table()));
+  }
 
   String formatFunction() {
     return "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
@@ -48,6 +54,6 @@ record StampMarks(ShapeLayout layout) {
   }
 
   private String formatFunctionName() {
-    return ShapeLayout.formatFunctionSchema(layout.table()) + ".remove_mark";
+    return schema + ".remove_mark";
   }
 }

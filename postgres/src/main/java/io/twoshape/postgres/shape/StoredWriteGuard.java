@@ -17,6 +17,7 @@ record StoredWriteGuard(ShapeLayout layout) {
   private static final String FLAG = "'twoshape.has_unconfirmed_write'";
   private static final String IS_FLAG_SET =
       "current_setting(%s, true) IS NOT DISTINCT FROM 'on'".formatted(FLAG);
+  private static final String IS_ANNOUNCED = "twoshape.take_key_change()";
 
   /** Ends the writable view's query. A read evaluates this condition once, and not for each row. */
   static final String VIEW_CLAUSES =
@@ -36,28 +37,52 @@ record StoredWriteGuard(ShapeLayout layout) {
             .formatted(function, Sql.quoteText(body))
         + formatTrigger(
             "stored_write",
-            targets,
-            "CASE WHEN %s THEN set_config(%s, 'on', true) = 'on' END"
-                .formatted(
-                    formatChangeCondition(targets) + " AND " + formatClientCondition(targets),
-                    FLAG),
+            TableTriggers.formatUpdateEvent(targets),
+            formatFlagging(
+                formatChangeCondition(targets) + " AND " + formatClientCondition(targets)),
             function)
         + formatTrigger(
             "stored_write_exemption",
-            hidden,
+            TableTriggers.formatUpdateEvent(hidden),
             "set_config(%s, 'off', true) IS NULL".formatted(FLAG),
-            function);
+            function)
+        + (layout.stored().partitioned() ? formatKeyChangeTriggers(targets, function) : "");
+  }
+
+  /** The first trigger follows old_shape, which has restored the targets of an exempt update. */
+  private String formatKeyChangeTriggers(List<CatalogColumn> targets, String checkFunction) {
+    String function = ShapeLayout.formatFunctionSchema(layout.table()) + ".announce_key_change";
+    String body =
+        "BEGIN PERFORM set_config('twoshape.announced_key_change', twoshape.format_statement_id(pg_trigger_depth() - 1), true); RETURN NEW; END";
+    return "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
+            .formatted(function, Sql.quoteText(body))
+        + new TableTriggers(layout)
+            .formatRowTrigger(
+                TableTriggers.FIRST_PREFIX + "stored_key",
+                TableTriggers.formatUpdateEvent(targets),
+                formatKeyChange()
+                    + " AND "
+                    + TranslationFunctions.formatDifference(targets, "NEW", "OLD"),
+                function)
+        + formatTrigger(
+            "stored_move",
+            "INSERT",
+            formatFlagging(IS_ANNOUNCED + " AND " + formatClientCondition(targets)),
+            checkFunction);
+  }
+
+  private static String formatFlagging(String condition) {
+    return "CASE WHEN %s THEN set_config(%s, 'on', true) = 'on' END".formatted(condition, FLAG);
   }
 
   /** PostgreSQL parses a condition for each statement, so the mode skips the apply worker. */
-  private String formatTrigger(
-      String name, List<CatalogColumn> assigned, String condition, String function) {
+  private String formatTrigger(String name, String event, String condition, String function) {
     return """
-        CREATE OR REPLACE TRIGGER "%s" AFTER UPDATE OF %s ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s();
+        CREATE OR REPLACE TRIGGER "%s" AFTER %s ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s();
         """
         .formatted(
             TableTriggers.FIRST_PREFIX + name,
-            Sql.formatList(assigned, CatalogColumn::quoteName),
+            event,
             layout.stored().quoteName(),
             condition,
             function);
@@ -65,15 +90,17 @@ record StoredWriteGuard(ShapeLayout layout) {
 
   /**
    * For a row that changes its partition, which needs a new key, PostgreSQL may evaluate the
-   * condition after the check option.
+   * condition after the check option. Its insert has then taken the announcement.
    */
   private String formatChangeCondition(List<CatalogColumn> targets) {
     String condition = TranslationFunctions.formatDifference(targets, "NEW", "OLD");
     return layout.stored().partitioned()
-        ? condition
-            + " AND NOT "
-            + TranslationFunctions.formatDifference(layout.stored().key(), "NEW", "OLD")
+        ? "%s AND (NOT %s OR %s)".formatted(condition, formatKeyChange(), IS_ANNOUNCED)
         : condition;
+  }
+
+  private String formatKeyChange() {
+    return TranslationFunctions.formatDifference(layout.stored().key(), "NEW", "OLD");
   }
 
   /**

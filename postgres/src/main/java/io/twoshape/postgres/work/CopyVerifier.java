@@ -216,7 +216,7 @@ record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, Sql
             + (table.key().isEmpty()
                 ? " WHERE " + RowDigest.formatHash(table) + " IN (SELECT unnest(?::bigint[]))"
                 : ", unnest(?::jsonb[]) AS suspect (key) WHERE "
-                    + table.formatKeyMatch("suspect.key")),
+                    + table.formatKeyMatch("twoshape.unescape_key(suspect.key)")),
         keys);
   }
 

@@ -181,7 +181,7 @@ final class QueueWorker extends Reconciler {
       horizon = "";
     }
     return session.queryRows(
-        "SELECT count(DISTINCT key), min(key::text), failure FROM twoshape.queue WHERE "
+        "SELECT count(DISTINCT key), min(twoshape.escape_key(key)::text), failure FROM twoshape.queue WHERE "
             + unconverted
             + " GROUP BY failure ORDER BY failure",
         row ->

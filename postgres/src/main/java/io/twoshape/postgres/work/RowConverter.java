@@ -219,7 +219,7 @@ final class RowConverter {
 
   private String formatSelectList(String writtenFields, String entryIds) {
     String fetchedFields = FetchedText.formatValue(writtenFields);
-    return "SELECT %s, CASE WHEN t.xmin IS NOT NULL THEN %s END, %s, %s::text[]"
+    return "SELECT twoshape.escape_key(%s), CASE WHEN t.xmin IS NOT NULL THEN %s END, %s, %s::text[]"
             .formatted(
                 layout.stored().formatQueueKey("t"), formatVersion(), fetchedFields, entryIds)
         + deferred.stream()
@@ -354,7 +354,7 @@ final class RowConverter {
       }
       session.execute(
           fence
-              + "DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[]); SELECT twoshape.enqueue_row(?, ?::jsonb, ?, NULL, ?)",
+              + "DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[]); SELECT twoshape.enqueue_row(?, twoshape.unescape_key(?::jsonb), ?, NULL, ?)",
           first.entryIds(),
           layout.migration().attempt(),
           first.getKey(),
@@ -382,7 +382,7 @@ final class RowConverter {
   }
 
   private String formatLockWait() {
-    return "SELECT twoshape.wait_for_row(t.tableoid, t.ctid) FROM (SELECT ?::jsonb) AS batch (key), %s WHERE %s;\n"
+    return "SELECT twoshape.wait_for_row(t.tableoid, t.ctid) FROM (SELECT twoshape.unescape_key(?::jsonb)) AS batch (key), %s WHERE %s;\n"
         .formatted(layout.stored().formatSource(), layout.stored().formatKeyMatch("batch.key"));
   }
 
@@ -432,7 +432,8 @@ final class RowConverter {
     List<CatalogColumn> key = layout.stored().key();
     return """
         WITH batch (key, version, written_fields%1$s) AS (
-          SELECT * FROM unnest(?::jsonb[], ?::text[], ?::jsonb[]%2$s) AS item (key, version) WHERE version IS NOT NULL),
+          SELECT twoshape.unescape_key(key), version, written_fields%1$s
+          FROM unnest(?::jsonb[], ?::text[], ?::jsonb[]%2$s) AS item (key, version, written_fields%1$s) WHERE version IS NOT NULL),
         unchanged AS (SELECT batch.*, t.* FROM batch, LATERAL (
           SELECT t.tableoid, t.ctid, %8$s FROM %3$s WHERE %4$s AND %12$s = batch.version OFFSET 0) AS t (leaf_id, row_id, %9$s)),
         locked AS MATERIALIZED (SELECT * FROM unchanged
@@ -440,7 +441,7 @@ final class RowConverter {
         updated AS (UPDATE %3$s SET %5$s FROM locked AS batch WHERE (%8$s) = (%9$s) RETURNING batch.key%10$s),
         dequeued AS (DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[])),
         queued AS (INSERT INTO twoshape.queue (attempt, key, written_fields, table_number) SELECT %6$s, key, written_fields, %11$s FROM batch WHERE key NOT IN (SELECT key FROM updated) RETURNING id, key)
-        SELECT coalesce(array_agg(key::text), '{}'), coalesce(array_agg(id::text), '{}'), twoshape.raise_if_present(coalesce(twoshape.find_disabled_trigger(%7$s), twoshape.find_fired_trigger(%7$s))) FROM queued
+        SELECT coalesce(array_agg(twoshape.escape_key(key)::text), '{}'), coalesce(array_agg(id::text), '{}'), twoshape.raise_if_present(coalesce(twoshape.find_disabled_trigger(%7$s), twoshape.find_fired_trigger(%7$s))) FROM queued
         """
         .formatted(
             valueNames,

@@ -47,3 +47,12 @@ BEGIN
     WHERE EXISTS (SELECT FROM unnest(late_ids) AS id
                   WHERE id >= twoshape.get_first_entry_id(open_id) AND id < twoshape.get_first_entry_id(open_id + 1)));
 END $$;
+
+-- The driver's session cannot receive a key without a UTF-8 form, so it gets a JSON string of the key's escaped bytes.
+CREATE OR REPLACE FUNCTION twoshape.escape_key(key jsonb) RETURNS jsonb STABLE
+RETURN CASE WHEN getdatabaseencoding() = 'UTF8' OR twoshape.is_fetchable(key::text, NULL) THEN key
+            ELSE to_jsonb(encode(convert_to(key::text, getdatabaseencoding()), 'escape')) END;
+
+CREATE OR REPLACE FUNCTION twoshape.unescape_key(key jsonb) RETURNS jsonb STABLE
+RETURN CASE jsonb_typeof(key) WHEN 'string' THEN convert_from(decode(key #>> '{}', 'escape'), getdatabaseencoding())::jsonb
+                              ELSE key END;

@@ -53,6 +53,8 @@ ${row-stamp}
 
 ${statement-text}
 
+${merge-actions}
+
 ${stamp-upgrade}
 
 ${shape-upgrade}

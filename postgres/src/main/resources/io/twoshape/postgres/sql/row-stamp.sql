@@ -80,17 +80,28 @@ BEGIN
     WHERE conrelid = relation AND attname = ANY (column_names) AND ARRAY[confupdtype, confdeltype] && '{c, n, d}');
 END $$;
 
--- Refuses an update of stored columns that has not passed the view, unless a foreign key's action can have made it.
+-- Refuses an update of stored columns that has not passed the view.
 CREATE OR REPLACE FUNCTION twoshape.refuse_stored_write(partition_id regclass, column_names name[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF NOT twoshape.has_foreign_key_action(partition_id, column_names) THEN
-    RAISE 'the update of table % assigns the new shape''s columns %; write them through the view', partition_id,
-      array_to_string(column_names, ', ')
-      USING ERRCODE = 'check_violation',
-        HINT = 'Restart an application that read the table''s columns before the table had twoshape_stamp.';
+  RAISE 'the update of table % assigns the new shape''s columns %; write them through the view', partition_id,
+    array_to_string(column_names, ', ')
+    USING ERRCODE = 'check_violation',
+      HINT = 'Restart an application that read the table''s columns before the table had twoshape_stamp.';
+END $$;
+
+-- A row that changes its partition fires only INSERT triggers afterwards. So a BEFORE UPDATE trigger announces it, with
+-- the id of its statement.
+CREATE OR REPLACE FUNCTION twoshape.format_statement_id(trigger_depth int) RETURNS text STABLE
+RETURN extract(epoch FROM statement_timestamp())::text || ':' || trigger_depth::text;
+
+-- Returns whether the row that was just stored is announced, and removes the announcement.
+CREATE OR REPLACE FUNCTION twoshape.take_key_change() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('twoshape.announced_key_change', true) = twoshape.format_statement_id(pg_trigger_depth()) THEN
+    RETURN set_config('twoshape.announced_key_change', '', true) = '';
   END IF;
-  PERFORM twoshape.confirm_view_write();
+  RETURN false;
 END $$;
 
 -- Returns whether a trigger of the function is or was disabled, and if so records that for the table.
