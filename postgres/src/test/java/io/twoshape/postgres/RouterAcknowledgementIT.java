@@ -101,6 +101,22 @@ final class RouterAcknowledgementIT {
     }
   }
 
+  @Test
+  void routerOfAnEarlierReleaseHoldsTheGateUntilItIsReplaced() throws Exception {
+    try (SqlSession outdated =
+        new SqlSession(shard.shard.getUrl(Site.A), "twoshape router", Duration.ofMinutes(1))) {
+      outdated.execute("LISTEN twoshape");
+      // The creation of schema twoshape runs the same script as its upgrade.
+      shard.startMigration(MoveFixture.PLAN);
+    }
+    shard.advanceTo(Phase.READ_FLIP);
+    shard.waitUntil(
+        () -> shard.requestGates(CUTOVER).contains("PgBouncer outdated-router-127.0.0.1-"));
+    try (PoolRouter _ = pooler.startRouter(shard.shard)) {
+      shard.awaitGates(CUTOVER);
+    }
+  }
+
   private int countPoolers(Site site) {
     return shard.queryAsAdmin(site, "SELECT name FROM twoshape.poolers").size();
   }

@@ -44,7 +44,7 @@ final class TwoTierRouteIT {
       client_tls_ca_file = data/server.crt
       """;
   private static final String ROUTER_SESSIONS =
-      "SELECT pid FROM pg_stat_activity WHERE application_name = 'twoshape router'";
+      "SELECT pid FROM pg_stat_activity WHERE application_name = 'twoshape route'";
 
   // Each test changes roles, which belong to a whole server.
   private final TestServer serverA = TestServer.create();

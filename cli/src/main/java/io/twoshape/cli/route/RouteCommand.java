@@ -133,8 +133,14 @@ public final class RouteCommand implements Callable<Integer> {
       deregisterPooler(shards, deregisteredName);
       return ExitStatus.DONE;
     }
-    try (PoolRouter _ = startRouter(shards)) {
-      Thread.currentThread().join();
+    try (PoolRouter router = startRouter(shards)) {
+      Thread stopHook = new Thread(router::stopRouting);
+      Runtime.getRuntime().addShutdownHook(stopHook);
+      try {
+        Thread.currentThread().join();
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(stopHook);
+      }
     } catch (DatabaseException e) {
       throw CommandException.forFailure("PgBouncer: " + e.getMessage());
     }

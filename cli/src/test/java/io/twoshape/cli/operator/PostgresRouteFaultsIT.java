@@ -337,7 +337,7 @@ final class PostgresRouteFaultsIT {
   /** Each router has one session at each database. */
   private void awaitRouterSessions() {
     String query =
-        "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'twoshape router' AND query ^@ 'EXECUTE'";
+        "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'twoshape route' AND query ^@ 'EXECUTE'";
     for (Site site : Site.values()) {
       try (SqlSession session = connect(site)) {
         waitUntil("the routers' sessions", () -> session.queryLong(query) == routers.size());

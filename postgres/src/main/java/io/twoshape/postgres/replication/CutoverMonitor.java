@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Transitions;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.check.Check;
 import io.twoshape.postgres.check.Waivers;
+import io.twoshape.postgres.routing.PoolerRegistry;
 import io.twoshape.postgres.shape.RepairRunner;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeRepairs;
@@ -155,6 +156,7 @@ public final class CutoverMonitor extends Inspector<CutoverMonitor.Inspection> {
       recordEqualCatalogs(primary.getOther(), hashes.reversed());
     }
     blockers.addAll(waivers.listBlockers(checks.listSealBlockers()));
+    blockers.addAll(PoolerRegistry.listUnobservingRouters(getSession(primary.getOther())));
     blockers.addAll(differences);
     // An audit that ends after this query may still invalidate a table.
     if (getSession(primary.getOther()).queryBoolean("SELECT twoshape.has_pending_audit()")) {

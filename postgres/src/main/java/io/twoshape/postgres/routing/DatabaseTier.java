@@ -135,7 +135,7 @@ final class DatabaseTier implements Tier {
                       .formatted(encoding, site, statement));
     }
     try (SqlSession creator =
-        new SqlSession(shard.getUrl(site), "twoshape router", CREATION_TIMEOUT)) {
+        new SqlSession(shard.getUrl(site), PoolerRegistry.APPLICATION_NAME, CREATION_TIMEOUT)) {
       creator.execute(statement);
       return Optional.empty();
     } catch (DatabaseException e) {

@@ -86,13 +86,14 @@ final class DatabaseWatcher {
         try (SqlSession session =
             SqlSession.createWithScript(
                 shard.getUrl(site),
-                "twoshape router",
+                PoolerRegistry.APPLICATION_NAME,
                 STATEMENT_TIMEOUT,
                 "SET synchronous_commit = off; PREPARE read_defaults AS "
                     + SessionDefaults.QUERY)) {
           awaitSchema(session);
           followDatabase(session);
         } catch (DatabaseException e) {
+          route.setFailure(site, Optional.of(e.getMessage()));
           logFailure(e.getMessage());
         }
         Thread.sleep(RETRY_DELAY);
@@ -111,6 +112,7 @@ final class DatabaseWatcher {
     while (DriverSchema.readControlRow(session, shard.formatIdentity(site))
         .map(control -> fence.exchangePromotions(site, session, control))
         .isEmpty()) {
+      route.setFailure(site, Optional.empty());
       route.followUnusedDatabase(site);
       prepareCutover(
           session
@@ -146,6 +148,7 @@ final class DatabaseWatcher {
         .executeQueries(
             List.of(
                 PoolerRegistry.PREPARATION,
+                PoolerRegistry.formatReplacement(context.poolerName()),
                 "PREPARE read_control AS " + CONTROL_QUERY,
                 PoolerRegistry.formatAcknowledgement(context.poolerName(), 0),
                 "LISTEN " + Sql.quoteName(constants.getFirst())),
@@ -182,6 +185,7 @@ final class DatabaseWatcher {
     if (fence.needsExchange(site, Long.parseLong(control.get(5)), Long.parseLong(control.get(6)))) {
       return false;
     }
+    route.setFailure(site, Optional.empty());
     route.followDatabase(site, Long.parseLong(control.get(3)), control.get(4).equals("t"));
     prepareCutover(results.get(2).requireRows().getFirst());
     return true;
@@ -205,9 +209,10 @@ final class DatabaseWatcher {
   private PoolerRegistry.Report createReport() {
     Site target = site.getOther();
     Optional<String> problem =
-        context
-            .pooler()
-            .findProblem(tier.getPoolName(shard))
+        route
+            .findFailure(target)
+            .map(failure -> PoolerRegistry.describeUnobservedSite(target, failure))
+            .or(() -> context.pooler().findProblem(tier.getPoolName(shard)))
             .or(() -> tier.findProblem(shard, target));
     return new PoolerRegistry.Report(
         context.poolerName(),

@@ -11,6 +11,7 @@ import io.twoshape.postgres.routing.PoolerConsole.RoleUsage;
 import io.twoshape.postgres.routing.PoolerConsole.Totals;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -37,6 +38,12 @@ final class LoadSampler {
   private final Set<String> recoveringPools = ConcurrentHashMap.newKeySet();
   private Duration nextTime = Duration.ZERO;
   private volatile Map<String, PoolLoad> loads = Map.of();
+  private volatile boolean hasClients = true;
+
+  /** Returns whether the last sample found a client other than a console. */
+  boolean hasClients() {
+    return hasClients;
+  }
 
   PoolLoad getLoad(String pool) {
     return loads.getOrDefault(pool, PoolLoad.NONE);
@@ -70,7 +77,11 @@ final class LoadSampler {
     double seconds = Math.max(1, last.time().minus(first.time()).toMillis()) / 1000.0;
     Table<String, String, Integer> connectionCounts = HashBasedTable.create();
     Map<String, Duration> longestWaits = new HashMap<>();
-    for (RoleUsage usage : console.listRoleUsages()) {
+    List<RoleUsage> usages = console.listRoleUsages();
+    hasClients =
+        usages.stream()
+            .anyMatch(usage -> usage.clientCount() > 0 && !usage.pool().equals("pgbouncer"));
+    for (RoleUsage usage : usages) {
       connectionCounts.row(usage.pool()).merge(usage.role(), usage.connectionCount(), Integer::sum);
       longestWaits.merge(usage.pool(), usage.longestWait(), Comparators::max);
     }

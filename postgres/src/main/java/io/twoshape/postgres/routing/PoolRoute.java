@@ -3,6 +3,8 @@ package io.twoshape.postgres.routing;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Promotions;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +18,17 @@ import org.slf4j.LoggerFactory;
 final class PoolRoute {
   private static final Logger LOG = LoggerFactory.getLogger(PoolRoute.class);
 
+  /** While both databases answer that they are closed, errors would serve the clients no better. */
+  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A database that the router cannot follow may have opened. */
+  static final Duration UNOBSERVED_PAUSE_TIMEOUT = Duration.ofSeconds(5);
+
   private final String pool;
   private final Pooler pooler;
   private final Function<Site, PoolLine> getLine;
   private final Function<Site, Duty> getDuty;
+  private final Map<Site, String> failuresBySite = new EnumMap<>(Site.class);
 
   /** The last epoch in which a site was serving, or whose seal was announced. */
   private long epoch = -1;
@@ -44,6 +53,18 @@ final class PoolRoute {
     this.pooler = pooler;
     this.getLine = getLine;
     this.getDuty = getDuty;
+    pooler.setPauseTimeout(pool, PAUSE_TIMEOUT);
+  }
+
+  /** Records why the router cannot follow the database at {@code reporter}, or that it can. */
+  synchronized void setFailure(Site reporter, Optional<String> failure) {
+    failuresBySite.compute(reporter, (_, _) -> failure.orElse(null));
+    pooler.setPauseTimeout(
+        pool, failuresBySite.isEmpty() ? PAUSE_TIMEOUT : UNOBSERVED_PAUSE_TIMEOUT);
+  }
+
+  synchronized Optional<String> findFailure(Site reporter) {
+    return Optional.ofNullable(failuresBySite.get(reporter));
   }
 
   /**

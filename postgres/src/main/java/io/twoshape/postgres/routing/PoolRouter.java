@@ -1,11 +1,13 @@
 package io.twoshape.postgres.routing;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.promotion.SiteFence;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.term.Shard;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,9 +29,11 @@ public final class PoolRouter implements AutoCloseable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(PoolRouter.class);
+  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Runnable> closeActions = new ArrayList<>();
+  private final List<Pooler> poolers = new ArrayList<>();
 
   private PoolRouter() {}
 
@@ -73,6 +77,24 @@ public final class PoolRouter implements AutoCloseable {
     shards.forEach(shard -> requireSite(shard, site));
     return startRouter(
         shards, name, access, (_, pooler) -> new DatabaseTier(site, databaseHost, pooler));
+  }
+
+  /** Follows a running cutover to its end, and then stops with no pool paused. */
+  public void stopRouting() {
+    try {
+      Stopwatch waitTime = Stopwatch.createStarted();
+      while (poolers.stream().anyMatch(Pooler::hasPausedTarget)
+          && waitTime.elapsed().compareTo(PoolRoute.UNOBSERVED_PAUSE_TIMEOUT) < 0) {
+        Thread.sleep(STOP_POLL_INTERVAL);
+      }
+      threads.shutdownNow();
+      threads.close();
+      for (Pooler pooler : poolers) {
+        pooler.expirePauses();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override
@@ -157,6 +179,7 @@ public final class PoolRouter implements AutoCloseable {
 
   private Pooler openPooler(PoolerAccess access) throws IOException {
     Pooler pooler = new Pooler(access.consoleUrl(), new PoolFile(access.file()));
+    poolers.add(pooler);
     closeActions.add(pooler::close);
     return pooler;
   }

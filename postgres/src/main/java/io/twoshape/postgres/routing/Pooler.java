@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Every PgBouncer process behind one console address. It keeps each at the requested state, and
  * knows nothing of shards or epochs. It is thread-safe.
  *
- * <p>Under so_reuseport, the kernel gives each connection to a random process, and no process knows
- * the others. So this class opens connections until they find no further one
+ * <p>If they share a port, the kernel gives each connection to a random process, and no process
+ * knows the others. So this class opens connections until they find no further one
  * (journal/pgbouncer-processes.md).
  */
 final class Pooler implements AutoCloseable {
@@ -44,15 +45,22 @@ final class Pooler implements AutoCloseable {
   /** With 14 (n + 1) samples, a process beside n known ones is missed once in a million. */
   private static final int SAMPLE_COUNT_PER_PROCESS = 14;
 
+  /** Socket activation shares a port without so_reuseport, so every tenth check takes a sample. */
+  private static final int CHECK_COUNT_PER_SAMPLE = 10;
+
+  private static final String CONNECTION_REFUSED = "08001";
+
   private final DatabaseUrl consoleUrl;
   private final PoolFile file;
   private final Map<String, PoolTarget> targets = new ConcurrentHashMap<>();
+  private final Map<String, Duration> pauseTimeoutsByPool = new ConcurrentHashMap<>();
   private final PauseBatch batch = new PauseBatch();
   private final List<PoolerProcess> processes = new CopyOnWriteArrayList<>();
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean searchDue = new AtomicBoolean(true);
   private final Thread thread = Thread.ofVirtual().unstarted(this::repeatChecks);
-  private boolean sharesPort;
+  private boolean reusesPort;
+  private int checkCountSinceDiscovery;
   private volatile String failure = "";
 
   /** Finds the processes, or throws {@link DatabaseException} if their settings are unusable. */
@@ -124,6 +132,21 @@ final class Pooler implements AutoCloseable {
   void pausePoolInBatch(String pool, long epoch) {
     Optional.ofNullable(targets.get(pool)).ifPresent(old -> batch.addPause(old.withPause(epoch)));
     pausePool(pool, epoch);
+  }
+
+  /** A pause of {@code pool} ends after {@code timeout}, even if it has no new route. */
+  void setPauseTimeout(String pool, Duration timeout) {
+    pauseTimeoutsByPool.put(pool, timeout);
+  }
+
+  boolean hasPausedTarget() {
+    return targets.values().stream().anyMatch(PoolTarget::paused);
+  }
+
+  /** Resumes the paused pools now. */
+  void expirePauses() throws InterruptedException {
+    pauseTimeoutsByPool.replaceAll((_, _) -> Duration.ZERO);
+    runSteps();
   }
 
   /**
@@ -205,11 +228,10 @@ final class Pooler implements AutoCloseable {
     return processes.stream().<Future<?>>map(PoolerProcess::requestStep).toList();
   }
 
-  private synchronized void removeLostProcesses() {
-    List<PoolerProcess> lost = processes.stream().filter(PoolerProcess::isLost).toList();
-    if (processes.removeAll(lost)) {
+  private synchronized void removeProcesses(List<PoolerProcess> removed) {
+    if (processes.removeAll(removed)) {
       failure = "a process has stopped answering its console";
-      lost.forEach(PoolerProcess::close);
+      removed.forEach(PoolerProcess::close);
       searchDue.set(true);
     }
   }
@@ -236,7 +258,7 @@ final class Pooler implements AutoCloseable {
   }
 
   private void checkProcesses() {
-    removeLostProcesses();
+    removeProcesses(processes.stream().filter(PoolerProcess::isLost).toList());
     try {
       findProcesses();
     } catch (DatabaseException e) {
@@ -249,46 +271,85 @@ final class Pooler implements AutoCloseable {
 
   private void findProcesses() {
     boolean searching = searchDue.getAndSet(false);
+    // A process that no connection reaches is shutting down, and waits for this router's consoles.
+    List<PoolerProcess> unreached = new ArrayList<>(processes);
+    unreached.removeIf(process -> !process.mayAwaitConsoles() || hasPausedTarget());
+    checkCountSinceDiscovery++;
     int sampleCount = 0;
-    while (processes.isEmpty()
-        || processes.stream().anyMatch(this::lacksPauseConsole)
-        || (sharesPort
-            && sampleCount < (searching ? SAMPLE_COUNT_PER_PROCESS * (processes.size() + 1) : 1))) {
-      if (sampleProcess()) {
-        searching = true;
-        sampleCount = 0;
-      } else if (++sampleCount > SAMPLE_COUNT_PER_PROCESS * processes.size() * 2) {
-        throw new DatabaseException("a process accepts no further console connection");
+    try {
+      while (processes.isEmpty()
+          || processes.stream().anyMatch(this::lacksPauseConsole)
+          || sampleCount < computeSampleCount(searching, !unreached.isEmpty())) {
+        int knownCount = processes.size();
+        unreached.remove(sampleProcess());
+        if (processes.size() > knownCount) {
+          searching = true;
+          sampleCount = 0;
+          checkCountSinceDiscovery = 0;
+        } else if (++sampleCount > SAMPLE_COUNT_PER_PROCESS * processes.size() * 2) {
+          throw new DatabaseException("a process accepts no further console connection");
+        }
       }
+    } catch (DatabaseException e) {
+      if (e.getSqlState().equals(CONNECTION_REFUSED)) {
+        removeProcesses(unreached);
+      }
+      throw e;
     }
+    removeProcesses(unreached);
+  }
+
+  private int computeSampleCount(boolean searching, boolean hasUnreachedProcess) {
+    boolean sharesPort = reusesPort || processes.size() > 1;
+    int searchCount = SAMPLE_COUNT_PER_PROCESS * (processes.size() + 1);
+    if (hasUnreachedProcess || (sharesPort && searching)) {
+      return searchCount;
+    }
+    // The processes of one port usually start together.
+    boolean isDue =
+        checkCountSinceDiscovery < searchCount
+            || checkCountSinceDiscovery % CHECK_COUNT_PER_SAMPLE == 0;
+    return sharesPort || (isDue && !usesUnixSocket() && !hasPausedTarget()) ? 1 : 0;
+  }
+
+  private boolean usesUnixSocket() {
+    return consoleUrl.host().startsWith("/");
   }
 
   private boolean lacksPauseConsole(PoolerProcess process) {
     return !process.isLost() && !process.hasPauseConsole();
   }
 
-  /** Opens one connection, and returns whether it has reached a process that was unknown. */
-  private boolean sampleProcess() {
+  /** Opens one connection, and returns the process that it has reached. */
+  private PoolerProcess sampleProcess() {
     PoolerConsole console = new PoolerConsole(consoleUrl);
     try {
-      requireSettings(console);
-      Set<String> consoleIds = sharesPort ? console.listConsoleIds() : Set.of();
-      PoolerProcess known =
+      Set<String> consoleIds = usesUnixSocket() ? Set.of() : console.listConsoleIds();
+      PoolerProcess process =
           processes.stream()
-              .filter(process -> !sharesPort || process.sharesConsole(consoleIds))
+              .filter(known -> usesUnixSocket() || known.sharesConsole(consoleIds))
               .findFirst()
               .orElse(null);
-      if (known == null) {
-        processes.add(
-            new PoolerProcess(console, consoleIds, file, targets, batch, wakeUps::release));
+      if (process == null) {
+        requireSettings(console);
+        process =
+            new PoolerProcess(
+                console,
+                consoleIds,
+                file,
+                targets,
+                new PauseExpiry(targets, pauseTimeoutsByPool),
+                batch,
+                wakeUps::release);
+        processes.add(process);
         LOG.info("found PgBouncer process {} at {}", processes.size(), consoleUrl);
         var _ = requestSteps();
-      } else if (lacksPauseConsole(known)) {
-        known.setPauseConsole(console);
+      } else if (lacksPauseConsole(process)) {
+        process.setPauseConsole(console);
       } else {
         console.close();
       }
-      return known == null;
+      return process;
     } catch (DatabaseException e) {
       console.close();
       throw e;
@@ -304,8 +365,8 @@ final class Pooler implements AutoCloseable {
       throw new DatabaseException(
           "set server_login_retry = 0 in PgBouncer, or one refused connection pauses a pool for that long");
     }
-    sharesPort = settings.getOrDefault("so_reuseport", "").equals("1");
-    if (sharesPort && consoleUrl.host().startsWith("/")) {
+    reusesPort = settings.getOrDefault("so_reuseport", "").equals("1");
+    if (reusesPort && usesUnixSocket()) {
       throw new DatabaseException(
           "with so_reuseport, a Unix socket reaches only one process; name the shared TCP port");
     }

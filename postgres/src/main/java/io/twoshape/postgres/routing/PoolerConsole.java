@@ -37,8 +37,9 @@ final class PoolerConsole implements AutoCloseable {
     static final Totals NONE = new Totals(0, 0);
   }
 
-  /** One role's open server connections in one pool, and the longest wait of its queued clients. */
-  record RoleUsage(String pool, String role, int connectionCount, Duration longestWait) {}
+  /** One role's open server connections in one pool, its clients, and their longest wait. */
+  record RoleUsage(
+      String pool, String role, int connectionCount, int clientCount, Duration longestWait) {}
 
   /** The pools in which a server connection is logging in, and those in which one is in use. */
   record Activity(Set<String> poolsWithLogin, Set<String> busyPools) {}
@@ -122,6 +123,7 @@ final class PoolerConsole implements AutoCloseable {
                 row.getString("database"),
                 row.getString("user"),
                 row.getInt("sv_active") + row.getInt("sv_idle") + row.getInt("sv_used"),
+                row.getInt("cl_active") + row.getInt("cl_waiting"),
                 Duration.ofSeconds(row.getLong("maxwait"), 1000 * row.getLong("maxwait_us"))));
   }
 

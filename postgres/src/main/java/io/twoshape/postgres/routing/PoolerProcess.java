@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.twoshape.postgres.routing.PoolerConsole.PoolState;
+import io.twoshape.postgres.routing.PoolerConsole.RoleUsage;
 import io.twoshape.postgres.sql.DatabaseException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +55,12 @@ final class PoolerProcess implements AutoCloseable {
   /** Then the clients of a pool that RELOAD has not switched get errors instead of waiting. */
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(5);
 
+  /** From this release on, SIGTERM closes PgBouncer's listeners and then waits for every client. */
+  private static final int FIRST_RELEASE_THAT_AWAITS_CLIENTS = 23;
+
   private final PoolerConsole console;
+  private final boolean awaitsClients;
+  private final PauseExpiry expiry;
   private final Set<String> consoleIds;
   private final PoolFile file;
   private final Map<String, PoolTarget> targets;
@@ -92,9 +99,12 @@ final class PoolerProcess implements AutoCloseable {
       Set<String> consoleIds,
       PoolFile file,
       Map<String, PoolTarget> targets,
+      PauseExpiry expiry,
       PauseBatch batch,
       Runnable onLost) {
     this.console = console;
+    awaitsClients = console.readMinorVersion() >= FIRST_RELEASE_THAT_AWAITS_CLIENTS;
+    this.expiry = expiry;
     this.consoleIds = consoleIds;
     this.file = file;
     this.targets = targets;
@@ -111,6 +121,11 @@ final class PoolerProcess implements AutoCloseable {
 
   boolean isLost() {
     return lost;
+  }
+
+  /** Returns whether only consoles would keep this process from exiting after SIGTERM. */
+  boolean mayAwaitConsoles() {
+    return awaitsClients && !sampler.hasClients();
   }
 
   boolean hasPauseConsole() {
@@ -212,14 +227,17 @@ final class PoolerProcess implements AutoCloseable {
     Map<String, PoolTarget> current = storeTargets();
     Map<String, PoolTarget> routed = Map.copyOf(Maps.filterValues(current, each -> !each.paused()));
     Map<String, PoolTarget> held = new HashMap<>(Maps.filterValues(current, PoolTarget::paused));
+    Set<String> expiredPools = expiry.listExpiredPools(current, states);
+    held.keySet().removeAll(expiredPools);
     // Another router may have paused a pool, or this one through a console that it has lost.
     sampler.addPauses(
         Sets.union(held.keySet(), Maps.filterValues(states, PoolState::paused).keySet()));
-    if (Maps.filterEntries(routed, entry -> needsReload(entry, states)).isEmpty()) {
-      resumePools(routed, states);
-    } else {
-      resumePools(routed, reloadPools(routed, states));
-    }
+    resumePools(
+        routed,
+        expiredPools,
+        Maps.filterEntries(routed, entry -> needsReload(entry, states)).isEmpty()
+            ? states
+            : reloadPools(routed, states));
 
     if (held.isEmpty()) {
       poolMinimum.restoreValue();
@@ -297,21 +315,47 @@ final class PoolerProcess implements AutoCloseable {
     return failedPools.isEmpty() ? newStates : sendPauses(failedPools);
   }
 
-  private void resumePools(Map<String, PoolTarget> routed, Map<String, PoolState> states) {
+  private void resumePools(
+      Map<String, PoolTarget> routed, Set<String> expiredPools, Map<String, PoolState> states) {
     Set<String> duePools = new HashSet<>();
+    Set<String> unroutedPools = new HashSet<>(expiredPools);
     routed.forEach(
         (pool, target) -> {
-          boolean switched = leadsTo(states, pool, target);
-          if (isPaused(states, pool) && (switched || target.isOlderThan(SWITCH_TIMEOUT))) {
+          if (!leadsTo(states, pool, target)) {
+            reportWrongAddress(pool, target, states.get(pool));
+            if (target.isOlderThan(SWITCH_TIMEOUT)) {
+              unroutedPools.add(pool);
+            }
+            return;
+          }
+          if (isPaused(states, pool)) {
             duePools.add(pool);
           }
-          if (!switched) {
-            reportWrongAddress(pool, target, states.get(pool));
-          } else if (failuresByPool.remove(pool) != null) {
+          if (failuresByPool.remove(pool) != null) {
             LOG.info("pool {} now leads to {}", pool, target.line());
           }
         });
+    for (String pool : Sets.filter(unroutedPools, pool -> isPaused(states, pool))) {
+      LOG.error("resuming pool {} without a route to an open site, so its clients may fail", pool);
+      duePools.add(pool);
+    }
+    for (String pool : listUnservedPools(Sets.difference(unroutedPools, duePools))) {
+      console.killPool(pool);
+      duePools.add(pool);
+    }
     console.resumePools(duePools);
+  }
+
+  /** If a closed database refuses a login, PgBouncer 1.18 keeps the queued clients waiting. */
+  private Set<String> listUnservedPools(Set<String> pools) {
+    return pools.isEmpty()
+        ? Set.of()
+        : console.listRoleUsages().stream()
+            .filter(usage -> usage.connectionCount() == 0)
+            .filter(usage -> usage.longestWait().compareTo(SWITCH_TIMEOUT) > 0)
+            .map(RoleUsage::pool)
+            .filter(pools::contains)
+            .collect(Collectors.toSet());
   }
 
   private void reportWrongAddress(String pool, PoolTarget target, @Nullable PoolState state) {

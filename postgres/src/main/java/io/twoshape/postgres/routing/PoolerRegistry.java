@@ -36,12 +36,49 @@ public final class PoolerRegistry {
         UPDATE twoshape.poolers SET acknowledged_epoch = greatest(acknowledged_epoch, $2) WHERE name = $1
       """;
 
+  /** A session named "twoshape router" stems from an earlier release. See routing.sql. */
+  static final String APPLICATION_NAME = "twoshape route";
+
+  private static final String UNOBSERVED_SITE = "its router cannot follow the database at site ";
+
   private PoolerRegistry() {}
+
+  static String describeUnobservedSite(Site site, String failure) {
+    return "%s%s (%s); give it the driver's login at both sites"
+        .formatted(UNOBSERVED_SITE, site, failure);
+  }
+
+  /**
+   * Describes each router that reports to {@code standby}, but would not see the primary's seal.
+   */
+  public static List<String> listUnobservingRouters(SqlSession standby) {
+    return listEntries(standby).stream()
+        .filter(entry -> entry.reportAge().compareTo(RouteStatus.REPORT_AGE_MAX) <= 0)
+        .map(Entry::report)
+        // A cutover away from a failed PgBouncer must stay possible.
+        .filter(
+            report -> report.duty() != Duty.TARGET && report.problem().startsWith(UNOBSERVED_SITE))
+        .map(report -> "PgBouncer %s: %s".formatted(report.name(), report.problem()))
+        .toList();
+  }
+
+  /**
+   * Returns the statement by which a PgBouncer that is not registered yet replaces the entry of one
+   * earlier release's router at its address.
+   */
+  static String formatReplacement(String name) {
+    return """
+        DELETE FROM twoshape.poolers WHERE name = (
+          SELECT min(name) FROM twoshape.poolers WHERE name ^@ twoshape.format_outdated_router(inet_client_addr(), NULL))
+        AND NOT EXISTS (SELECT FROM twoshape.poolers WHERE name = %s)
+        """
+        .formatted(Sql.quoteText(name));
+  }
 
   /** Removes the PgBouncer {@code name} from one database, and returns whether it was there. */
   public static boolean deregisterPooler(Shard shard, Site site, String name) {
     try (SqlSession session =
-        new SqlSession(shard.getUrl(site), "twoshape router", Duration.ofSeconds(5))) {
+        new SqlSession(shard.getUrl(site), APPLICATION_NAME, Duration.ofSeconds(5))) {
       return DriverSchema.readControlRow(session, shard.formatIdentity(site)).isPresent()
           && !session
               .queryTexts("DELETE FROM twoshape.poolers WHERE name = ? RETURNING name", name)

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param problems the faults, also those that hold no cutover
  */
 public record RouteStatus(List<String> blockers, List<String> delays, List<String> problems) {
-  private static final Duration REPORT_AGE_MAX = Duration.ofSeconds(3);
+  static final Duration REPORT_AGE_MAX = Duration.ofSeconds(3);
   private static final Duration LATE_LISTING_TIME = Duration.ofMinutes(1);
 
   static RouteStatus evaluateEntries(int shardIndex, List<Entry> entries) {

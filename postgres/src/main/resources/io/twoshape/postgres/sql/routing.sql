@@ -43,3 +43,13 @@ BEGIN
     CALL twoshape.await_routers(seal_epoch, 'target', timeout_ms);
   END IF;
 END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.format_outdated_router(address inet, pid int) RETURNS text LANGUAGE sql AS $$
+  SELECT concat('outdated-router-', coalesce(host(address), 'local'), '-', pid)
+$$;
+
+-- A router before 0.5.0 cannot read this format, and so follows no cutover. Its entry holds the gate until it is replaced.
+INSERT INTO twoshape.poolers (name, duty, report_time)
+SELECT twoshape.format_outdated_router(client_addr, pid), 'front', 'epoch' FROM pg_stat_activity
+WHERE datname = current_database() AND application_name = 'twoshape router' AND usename = session_user
+ON CONFLICT DO NOTHING;

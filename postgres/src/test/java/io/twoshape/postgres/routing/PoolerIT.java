@@ -3,9 +3,11 @@ package io.twoshape.postgres.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.TestPooler;
+import io.twoshape.postgres.TestProxy;
 import io.twoshape.postgres.TestServer;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -22,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +62,8 @@ final class PoolerIT {
   @AutoClose("shutdownNow")
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
+  @AutoClose private final Closer closer = Closer.create();
+
   private TestPooler pgbouncer;
   private Pooler pooler;
   private PoolFile file;
@@ -91,6 +97,60 @@ final class PoolerIT {
     }
   }
 
+  /** The proxy spreads connections as systemd's socket units with ReusePort do. */
+  @Test
+  void processThatSharesThePortWithoutSoReuseportIsPaused() throws Exception {
+    pgbouncer = new TestPooler(server);
+    TestProxy proxy = startPoolerBehindProxy(UnaryOperator.identity());
+    TestPooler second = startSecondPgBouncer();
+    proxy.serverPorts = List.of(pgbouncer.getConsoleUrl().port(), second.getConsoleUrl().port());
+    waitUntil(() -> pooler.listLoads(POOL).size() == 2);
+
+    pooler.pausePool(POOL, ++epoch);
+    awaitIdlePause(POOL);
+    assertThat(List.of(connectConsole(), connectConsole(second))).allMatch(PoolerIT::isPaused);
+  }
+
+  @Test
+  void routerDisconnectsFromAProcessThatShutsDownAfterItsLastClient() throws Exception {
+    pgbouncer = new TestPooler(server);
+    TestProxy proxy = startPoolerBehindProxy(PoolerIT::reportRelease123);
+    SqlSession client = connectClient();
+    SqlSession console = connectConsole();
+    waitUntil(() -> pooler.listLoads(POOL).getFirst().getConnectionCount("app") > 0);
+    proxy.closeListener();
+    waitUntil(() -> pooler.findProblem(POOL).isPresent());
+    client.close();
+    waitUntil(() -> countConsoles(console) == 1);
+  }
+
+  @Test
+  void routerDisconnectsOnlyFromTheProcessThatLeavesASharedPort() throws Exception {
+    pgbouncer = new TestPooler(server);
+    TestProxy proxy = startPoolerBehindProxy(PoolerIT::reportRelease123);
+    TestPooler second = startSecondPgBouncer();
+    proxy.serverPorts = List.of(second.getConsoleUrl().port());
+    SqlSession console = connectConsole();
+    waitUntil(() -> countConsoles(console) == 1);
+
+    pooler.pausePool(POOL, ++epoch);
+    awaitIdlePause(POOL);
+    assertThat(isPaused(connectConsole(second))).isTrue();
+  }
+
+  @Test
+  void pauseEndsAfterItsTimeoutAndRestoresTheSettings() throws Exception {
+    startWithSettings("min_pool_size = 1");
+    SqlSession client = connectClient();
+    pooler.pausePool(POOL, ++epoch);
+    awaitIdlePause(POOL);
+    Future<String> result = startQuery(client);
+    pooler.setPauseTimeout(POOL, Duration.ZERO);
+    assertThat(result).succeedsWithin(TIMEOUT).isEqualTo(source.database());
+    SqlSession console = connectConsole();
+    waitUntil(() -> hasSetting(console, "min_pool_size = 1"));
+  }
+
   @Test
   void manyPoolsPauseAndSwitchThroughTwoConsolesWhileOneIsBusy() throws Exception {
     startWithSettings("");
@@ -107,10 +167,8 @@ final class PoolerIT {
     for (String pool : pools) {
       assertThat(threads.submit(() -> awaitIdlePause(pool))).succeedsWithin(TIMEOUT);
     }
-    assertThat(console.queryRows("SHOW CLIENTS", row -> row.getString("database")))
-        .as("the router's consoles and the test's")
-        .filteredOn("pgbouncer"::equals)
-        .hasSize(3);
+    // The router's two consoles and the test's remain once the last sample has ended.
+    waitUntil(() -> countConsoles(console) == 3);
 
     busy.execute("COMMIT");
     pools.forEach(pool -> pooler.routePool(pool, PoolLine.createForDatabase(target), epoch));
@@ -279,6 +337,31 @@ final class PoolerIT {
         .succeedsWithin(PAUSE_MAX);
   }
 
+  /** The limit that prevents logins before a pause applies to every database. */
+  @Test
+  @ExpectedFailure("the other database's idle connections")
+  void pauseKeepsTheConnectionsOfOtherDatabases() throws Exception {
+    startWithSettings("");
+    pooler.addFixedPools(Map.of("other", PoolLine.createForDatabase(target)));
+    List<SqlSession> others =
+        Stream.of("owner", "app", "app")
+            .map(
+                role ->
+                    SqlSession.createWithoutSettings(pgbouncer.createUrl("other", role), TIMEOUT))
+            .toList();
+    sessions.addAll(others);
+    others.forEach(PoolerIT::queryDatabase);
+    others.get(1).execute("BEGIN");
+    BlockedLogin login = blockLogin();
+    pooler.pausePool(POOL, ++epoch);
+    waitUntil(() -> hasSetting(login.console(), "max_db_connections = 1"));
+    var _ = startQuery(others.get(2));
+    waitUntil(() -> countConnections(login.console(), "other", "cl_waiting") == 1);
+    assertThat(countConnections(login.console(), "other", "sv_idle"))
+        .as("the other database's idle connections")
+        .isEqualTo(1);
+  }
+
   /** So a restarted PgBouncer needs seconds to open a link pool again. */
   @Test
   @ExpectedFailure("a second login")
@@ -293,12 +376,7 @@ final class PoolerIT {
   @ExpectedFailure("cannot connect to server|server login has been failing")
   void firstLoginOfAPoolJustBeforeItsPauseFailsNoQueryAfterIt() throws Exception {
     pgbouncer = new TestPooler(server);
-    PauseInterceptor proxy = new PauseInterceptor(pgbouncer.getConsoleUrl().port(), threads);
-    pooler =
-        new Pooler(
-            new DatabaseUrl("127.0.0.1", proxy.getPort(), "pgbouncer", "twoshape", Map.of()),
-            new PoolFile(pgbouncer.getPoolFile()));
-    routePool(source);
+    TestProxy proxy = startPoolerBehindProxy(UnaryOperator.identity());
     SqlSession first = connectClient();
     SqlSession second = connectClient();
     SqlSession console = connectConsole();
@@ -310,11 +388,14 @@ final class PoolerIT {
 
     SqlSession lock = blockLogins();
     SqlSession proxyConsole = connectConsole();
-    proxy.beforePause =
-        () -> {
-          proxy.beforePause = () -> {};
-          var _ = startQuery(first);
-          waitUntil(() -> countPoolConnections(proxyConsole, "sv_login") == 1);
+    proxy.requestFilter =
+        text -> {
+          if (text.contains("PAUSE \"")) {
+            proxy.requestFilter = UnaryOperator.identity();
+            var _ = startQuery(first);
+            waitUntil(() -> countPoolConnections(proxyConsole, "sv_login") == 1);
+          }
+          return text;
         };
     pooler.pausePool(POOL, ++epoch);
     waitUntil(() -> isPaused(console) && countPoolConnections(console, "sv_login") == 0);
@@ -333,6 +414,10 @@ final class PoolerIT {
 
   private BlockedLogin startBlockedLogin() throws Exception {
     startWithSettings("");
+    return blockLogin();
+  }
+
+  private BlockedLogin blockLogin() {
     SqlSession busy = connectClient();
     SqlSession waiting = connectClient();
     SqlSession idle = connectClient();
@@ -370,6 +455,35 @@ final class PoolerIT {
     startPooler();
   }
 
+  private TestProxy startPoolerBehindProxy(UnaryOperator<String> answerFilter) throws Exception {
+    TestProxy proxy = new TestProxy(pgbouncer.getConsoleUrl().port());
+    closer.register(proxy::close);
+    proxy.answerFilter = answerFilter;
+    pooler =
+        new Pooler(
+            new DatabaseUrl("127.0.0.1", proxy.getPort(), "pgbouncer", "twoshape", Map.of()),
+            new PoolFile(pgbouncer.getPoolFile()));
+    routePool(source);
+    return proxy;
+  }
+
+  /** Starts a process that shares only the pool file with the first. */
+  private TestPooler startSecondPgBouncer() throws Exception {
+    TestPooler second = new TestPooler(server, "[databases]\n%include " + pgbouncer.getPoolFile());
+    closer.register(second::close);
+    return second;
+  }
+
+  /** The tests' release exits at SIGTERM, so they imitate a later one by closing its listener. */
+  private static String reportRelease123(String answer) {
+    return answer.replaceFirst("PgBouncer 1\\.\\d\\d", "PgBouncer 1.23");
+  }
+
+  private static int countConsoles(SqlSession console) {
+    return Collections.frequency(
+        console.queryRows("SHOW CLIENTS", row -> row.getString("database")), "pgbouncer");
+  }
+
   private void startPooler() throws IOException, InterruptedException {
     file = new PoolFile(pgbouncer.getPoolFile());
     pooler = new Pooler(pgbouncer.getConsoleUrl(), file);
@@ -399,7 +513,11 @@ final class PoolerIT {
   }
 
   private SqlSession connectConsole() {
-    SqlSession console = SqlSession.createForPooler(pgbouncer.getConsoleUrl(), TIMEOUT);
+    return connectConsole(pgbouncer);
+  }
+
+  private SqlSession connectConsole(TestPooler process) {
+    SqlSession console = SqlSession.createForPooler(process.getConsoleUrl(), TIMEOUT);
     sessions.add(console);
     return console;
   }
@@ -424,9 +542,13 @@ final class PoolerIT {
   }
 
   private static long countPoolConnections(SqlSession console, String column) {
+    return countConnections(console, POOL, column);
+  }
+
+  private static long countConnections(SqlSession console, String pool, String column) {
     return console
         .queryRows(
-            "SHOW POOLS", row -> row.getString("database").equals(POOL) ? row.getLong(column) : 0)
+            "SHOW POOLS", row -> row.getString("database").equals(pool) ? row.getLong(column) : 0)
         .stream()
         .mapToLong(Long::longValue)
         .sum();
