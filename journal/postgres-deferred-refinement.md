@@ -10,4 +10,4 @@
 
 **Test:** `ConversionIT.oldShapeEditKeepsTheOtherFieldsThatAClientWrote` and `contractSplitsTheLastOldShapeWrites`.
 
-**Costs and alternatives:** Still open: the split is a later write, not part of the client's. A trigger cannot run Java or wait for another session's update of its own uncommitted row, and the driver may require no extension. `ShapeKnownIssuesIT.oldShapeWriteIsSplitAtomically` records it.
+**Costs and alternatives:** Still open: the split is a later write, not part of the client's. A trigger cannot run Java or wait for another session's update of its own uncommitted row, and the driver may require no extension. `ShapeKnownIssuesIT.oldShapeWriteIsSplitAtomically` records it, and [an attempt to wait for the driver](postgres-atomic-split.md) failed.

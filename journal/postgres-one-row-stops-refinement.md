@@ -18,7 +18,7 @@
 
 **Costs:** Text of over 256 KiB is no longer split. A table in which no key can be read is verified as one range.
 
-**Still open:** Refinement names a row by its key, and a key without a UTF-8 form still fails that batch. That needs such a byte in the primary key of a table whose plan has a Java translator. It was read from the code, and not run.
+**A later fix** lets refinement name [a row whose key has no UTF-8 form](postgres-key-without-json-form.md).
 
 **Tests:** `RefinementRaceIT.rowThatClientsKeepLockedIsSplit`, whose client commits only once another session waits; `DatabaseEncodingIT`.
-`textThatIsTooLongStaysUnparsedWithoutBeingRead` checks only that long text is kept whole and verified. It also passes without the limit, because the address translator does not split such text.
+`textThatIsTooLongStaysUnparsedWithoutBeingRead` at first passed without the limit, because the address translator splits no long text either. It now also bounds the bytes that a read of the rows allocates. Without the limit, a text of 20 MB took 83 MB.

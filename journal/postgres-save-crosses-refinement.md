@@ -44,9 +44,6 @@ Refinement also continues during `migrate pause`, which had kept every new addre
 
 **Costs:** A handwritten update that sets some fields and clears the text now fails on a split row with other fields. Until contract, no client can keep text unparsed that the translator can split.
 
-**Still open:**
-
-- Text that a client loads unparsed, and saves once contract has committed, stays so. That takes a forced contract, or a row that was loaded a quiet period earlier. `RefinementRaceIT` has it as an expected failure.
-- For `MERGE`, PostgreSQL reports the columns of all actions together, so one action can hide what another omits.
+**Later fixes:** [a save after contract](postgres-save-after-contract.md), and [a `MERGE` with several actions](postgres-merge-hides-omitted-field.md).
 
 **Test:** `RefinementRaceIT.saveGivesOneRowOrAnErrorInEveryOrder` runs 13 saves, and two more with `access: table`, before and after a split and a carried edit. `loadedTextIsSplitInACopyAndOverALaterAddress` and `refinementContinuesDuringAPause` cover the rest.

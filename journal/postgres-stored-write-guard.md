@@ -39,13 +39,20 @@ These are µs of backend CPU per statement in a PL/pgSQL loop, as the range of 4
 The first version's conditions also tested the session's settings, and PostgreSQL parses a condition for each statement. The triggers now rely on their mode to skip the apply worker.
 `LOCAL CHECK OPTION` on the outer view keeps the inner view's conditions from running for each written row. A read has one more one-time filter.
 
+## Two gaps that were closed later
+
+A reviewer listed them from this entry. Both replaced the new version's value.
+
+- **A changed key of a partitioned table.** A row that changes its partition fires no `AFTER UPDATE` trigger of a user. A `BEFORE UPDATE` trigger now announces the row, and the condition of the `AFTER INSERT` or `AFTER UPDATE` trigger takes the announcement and sets the flag.
+  The announcement names its statement and trigger depth, because a later trigger can skip the row. Each insert into a partitioned table evaluates one more condition, which was not measured.
+- **A column in a foreign key with an action.** The action runs inside a trigger, where the condition already sets no flag. The function's own exemption was therefore reached only by a client's statement, and is gone.
+
 ## What still applies
 
 | Update | Why |
 | --- | --- |
-| Of a column in a foreign key with an action | The action sends the same statement |
-| That changes the key of a partitioned table | A row that changes its partition fires no `AFTER UPDATE` trigger of a user |
-| With `session_replication_role = replica` | The triggers do not fire |
+| In a trigger, of a column in a foreign key with an action | The action sends the same statement |
+| With `session_replication_role = replica` | The triggers do not fire. In the mode `ALWAYS`, the standby and refinement would evaluate their conditions for each row |
 | In a statement that reads or writes the view afterwards | The view's condition clears the flag |
 
 `StoredWriteGuardIT` tests the refusals and the updates that must pass. `ShapeKnownIssuesIT` has the second case.

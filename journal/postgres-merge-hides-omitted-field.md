@@ -1,0 +1,17 @@
+# One action of a `MERGE` hid the field that another omitted
+
+**Found by:** a developer, from the code of [the guard for refined rows](postgres-save-crosses-refinement.md).
+
+**Symptom:** The new version loaded a row before its refinement, and saved another address with a `MERGE` whose action omitted `unit`. Another action assigned it. The row became `9 Oak Ave, Apt 4B, Denver`, with the unit of the previous address.
+
+**Cause:** PostgreSQL fires an `UPDATE OF` trigger for each row of a `MERGE` if any action assigns the column. The same hid an action that cleared a field of a row whose refinement was pending.
+
+**Fix:** No value and no trigger event shows the action, so `merge-actions.sql` reads the statement's text: the client's, a nested or dynamic statement's, an SQL function's, or a prepared statement's.
+If a statement has several `UPDATE` actions, it lists the columns of each. A row is refused if an action that assigns the text and every changed field omits a field that keeps its value.
+
+**Rejected:** Refusing every `MERGE` with two `UPDATE` actions. That would also refuse one whose actions each assign the whole address or none of it.
+
+**Costs:** An update that assigns the unparsed column of a split row calls one more function, which hashes the call stack. The text is searched once per statement, and parsed only if it is nested or contains `merge` or `execute`. The time was not measured.
+A row that a complete action leaves unchanged is refused if the statement also has a partial action.
+
+**Test:** The seven `MERGE` saves of `RefinementRaceIT.saveGivesOneRowOrAnErrorInEveryOrder`.
