@@ -95,16 +95,46 @@ class BootRecordTest {
   }
 
   @Test
-  void diskThatLacksAnAcknowledgedTermWaits() {
+  void diskThatLacksAnAcknowledgedTermAdoptsItFromTheRecord() {
     cluster.getNode(2).process.getLoop().holdPool(EventLoop.Pool.LOG);
     long term = cluster.getStatus(2).term();
     cluster.setTarget(RaftTestCluster.createVoters(1, 2, 3), 3);
     cluster.runUntil(() -> cluster.getStatus(2).term() > term);
+    long acknowledgedTerm = cluster.getStatus(2).term();
     cluster.getNode(1).process.crashSilently();
 
     restartNode2(cluster.getNode(2).disk);
 
-    assertNode2AwaitsNode1();
+    assertThat(cluster.getStatus(2).term()).isEqualTo(acknowledgedTerm);
+    cluster.commitCommands(1);
+  }
+
+  /** Two followers exchange no Raft message after their recovery. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peerThatRebootedDuringAnEarlierRestartConfirmsTheRecord(boolean linkBreaks) {
+    TestNode node = cluster.getNode(2);
+    node.process.crashSilently();
+    cluster.getNode(3).restartOn(cluster.getNode(3).disk);
+    cluster.world.runFor(SETTLE_TIME);
+    // Node 3 recovers first, so it hears only the unconfirmed lineage of node 2.
+    cluster.network.partition(List.of(1), List.of(2));
+    restartNode2(node.disk);
+    cluster.runUntil(cluster.getNode(3)::isRecovered);
+    cluster.world.runFor(SETTLE_TIME);
+    assertThat(node.isRecovered()).isFalse();
+    cluster.network.heal();
+    if (linkBreaks) {
+      cluster.network.partition(List.of(2), List.of(3));
+    }
+    cluster.world.runFor(SETTLE_TIME);
+    cluster.network.heal();
+    cluster.world.runFor(SETTLE_TIME);
+    cluster.getNode(1).process.crashSilently();
+
+    restartNode2(node.disk);
+
+    cluster.commitCommands(1);
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class NodeContext {
   final FileTransfer fileTransfer;
   final Outbox outbox;
   final BootRecord bootRecord;
+  final LineageAnnouncer lineage;
   private final NodeLog log;
   private final CatchUpLimiter catchUpLimiter;
   private final PacedTask flushTask;
@@ -68,6 +69,7 @@ public final class NodeContext {
     log = new NodeLog(settings, loop, disk, memory);
     bootRecord = log.getBootRecord();
     outbox = new Outbox(loop, network, pacer, responsiveness, bootRecord, this::requestFlush);
+    lineage = new LineageAnnouncer(nodeId, network, bootRecord, timing);
     catchUpLimiter = new CatchUpLimiter(loop::nanoTime);
     flushTask = new PacedTask(loop, pacer::getIntervalNanos, this::flush);
   }
@@ -82,6 +84,10 @@ public final class NodeContext {
 
   public void onFrameReceived(int peerId, RaftMessage.Frame frame) {
     bootRecord.observePeerLineage(peerId, frame.lineageId(), frame.lineageConfirmed());
+    if (frame.messages().isEmpty()) {
+      // The rare frames of a LineageAnnouncer say nothing about stalls or round trips.
+      return;
+    }
     stalls.onFrameReceived(peerId);
     if (frame.echoNanos() != 0) {
       roundTrips.addSample(peerId, loop.nanoTime() - frame.echoNanos());
@@ -96,6 +102,7 @@ public final class NodeContext {
    */
   public boolean startTick() {
     stalls.onTick();
+    lineage.onTick();
     responsiveness.onTick(stateDiskHung, requestBacklogNanos);
     if (syncWaitTicks++ == 0) {
       log.runWhenDurable(() -> syncWaitTicks = 0);

@@ -275,14 +275,15 @@ final class Recovery {
 
   /**
    * Waits for no voter beyond a majority, but for the other nodes that can veto, as a full poll
-   * does.
+   * does. A process of another lineage may have been admitted before or after a change of voters
+   * that the disk lacks, so both configurations must confirm.
    */
   private boolean isDiskConfirmed(LogSummary best) {
     if (!node.bootRecord.isMatched(replica.groupId)) {
       return false;
     }
     List<Integer> voterIds = best.configuration().getPossibleVoters();
-    return voterIds.equals(log.getLastConfiguration().getPossibleVoters())
+    return Quorum.hasQuorum(log.getLastConfiguration(), this::knowsOwnLineage)
         && Quorum.hasQuorum(best.configuration(), id -> hasEntries(id) && knowsOwnLineage(id))
         && isMembershipConfirmed(
             best, listVetoNodeIds().stream().filter(id -> !voterIds.contains(id)).toList());

@@ -79,8 +79,9 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     log.open(this::onDurable);
     byte[] metadata = stateMachine.loadRaftMetadata();
     log.setCheckpoint(metadata == null ? LogSummary.EMPTY : LogSummary.decodeMetadata(metadata));
-    if (hardState.getTerm() < log.getLastPosition().term()) {
-      hardState.storeVote(log.getLastPosition().term(), node.nodeId);
+    long termMin = Math.max(log.getLastPosition().term(), node.bootRecord.getRecordedTerm(groupId));
+    if (hardState.getTerm() < termMin) {
+      hardState.storeVote(termMin, node.nodeId);
     }
     obsolete = log.getLastIndex() > 0 && isOfEarlierIncarnation(log.getLastPosition());
     node.bootRecord.onGroupOpened(groupId, log);
@@ -333,6 +334,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     elections.onTick();
     role.onTick(heartbeatDue);
     recovery.pollPeers();
+    node.lineage.announceToMembers(log.getLastConfiguration());
     applier.resumeApplying();
     applier.startRequestedCheckpoint();
     checkpointTimer.onTick();

@@ -58,6 +58,11 @@ public record Timing(Duration tickInterval, int electionTicks) {
     return electionTicks * 8;
   }
 
+  /** Returns how often a node repeats its lineage to each peer: about every 2 s by default. */
+  int getLineageIntervalTicks() {
+    return electionTicks * 8;
+  }
+
   /** Returns how long a group without a leader waits for a replaced voter: about 5 s by default. */
   int getAbandonmentTicks() {
     return electionTicks * 20;

@@ -92,7 +92,8 @@ public final class BootRecord {
 
   /**
    * Compares a group with its record. Call it once the log has the state machine's checkpoint,
-   * since state files of another age make the log drop its entries.
+   * since state files of another age make the log drop its entries. The log must already have
+   * the term of {@link #getRecordedTerm}.
    */
   public void onGroupOpened(int groupId, GroupLog log) {
     GroupState recorded = unopenedGroups.remove(groupId);
@@ -102,6 +103,12 @@ public final class BootRecord {
       matchedGroupIds.add(groupId);
     }
     updateRecord();
+  }
+
+  /** Returns the term of a group that is not open yet, or 0. A kill may have preceded its sync. */
+  public long getRecordedTerm(int groupId) {
+    GroupState recorded = unopenedGroups.get(groupId);
+    return recorded == null ? 0 : recorded.term();
   }
 
   /** Returns whether the group's files had all that the earlier process promised. */

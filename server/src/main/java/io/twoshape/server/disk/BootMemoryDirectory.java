@@ -10,6 +10,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ public record BootMemoryDirectory(Path parent) {
 
   private static final Logger LOG = LoggerFactory.getLogger(BootMemoryDirectory.class);
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+  static final Duration ORPHAN_AGE_MIN = Duration.ofDays(7);
 
   /**
    * Returns the node's memory, or one that keeps nothing if this machine offers none. All copies of
@@ -32,8 +35,11 @@ public record BootMemoryDirectory(Path parent) {
     try {
       Path directory = FileTrees.createPrivateDirectory(resolveDirectory());
       requirePrivate(directory);
+      String ownPrefix = formatFilePrefix(clusterId);
       for (Path file : FileTrees.listChildren(directory)) {
-        deleteIfOrphaned(file);
+        if (!file.getFileName().toString().startsWith(ownPrefix)) {
+          deleteIfOrphaned(file);
+        }
       }
       return new BootMemoryFile(
           resolveFile(clusterId, nodeId), Files.readString(BOOT_ID_FILE).strip(), dataDirectory);
@@ -55,10 +61,13 @@ public record BootMemoryDirectory(Path parent) {
     }
   }
 
-  /** A cluster id can be longer than a file name, so the name has its hash. */
   Path resolveFile(String clusterId, int nodeId) throws IOException {
-    return resolveDirectory()
-        .resolve(UUID.nameUUIDFromBytes(clusterId.getBytes(StandardCharsets.UTF_8)) + "." + nodeId);
+    return resolveDirectory().resolve(formatFilePrefix(clusterId) + nodeId);
+  }
+
+  /** A cluster id can be longer than a file name, so the name has its hash. */
+  private static String formatFilePrefix(String clusterId) {
+    return UUID.nameUUIDFromBytes(clusterId.getBytes(StandardCharsets.UTF_8)) + ".";
   }
 
   private Path resolveDirectory() throws IOException {
@@ -81,12 +90,19 @@ public record BootMemoryDirectory(Path parent) {
     return (Integer) Files.getAttribute(path, "unix:uid", options);
   }
 
-  /** A cluster is deleted by removing its directory, which runs none of this program's code. */
+  /**
+   * A cluster is deleted by removing its directory, which runs none of this program's code. The
+   * data directory of a node in another container is not visible either, so a record is kept while
+   * it is locked or recent.
+   */
   private static void deleteIfOrphaned(Path file) throws IOException {
     try {
-      if (BootMemoryFile.decodeContent(Files.readAllBytes(file))
-          .filter(content -> Files.notExists(Path.of(content.dataDirectory())))
-          .isPresent()) {
+      Instant writeTime = Files.getLastModifiedTime(file).toInstant();
+      if (writeTime.plus(ORPHAN_AGE_MIN).isBefore(Instant.now())
+          && BootMemoryFile.decodeContent(Files.readAllBytes(file))
+              .filter(content -> Files.notExists(Path.of(content.dataDirectory())))
+              .isPresent()
+          && !BootMemoryFile.isLocked(file)) {
         Files.delete(file);
       }
     } catch (NoSuchFileException e) {

@@ -80,6 +80,15 @@ final class BootMemoryFile implements BootMemory {
     }
   }
 
+  /** Returns whether a running node uses the file at {@code path}. */
+  static boolean isLocked(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      return file.tryLock() == null;
+    } catch (OverlappingFileLockException _) {
+      return true;
+    }
+  }
+
   @Override
   public byte[] readValue() {
     return previousValue.clone();

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,13 +112,38 @@ class BootMemoryDirectoryTest {
   }
 
   @Test
-  void anyStartDeletesTheRecordsOfDeletedDataDirectories() {
+  void anyStartDeletesTheRecordsOfDeletedDataDirectories() throws IOException {
+    backdateRecord();
     var _ = directory.openMemory("other", 1, parent);
     assertThat(file).exists();
 
     FileTrees.deleteTree(dataDirectory);
     var _ = directory.openMemory("other", 2, parent);
     assertThat(file).doesNotExist();
+  }
+
+  /** The starting node is in a container, and does not see the data directory of node 1. */
+  @Test
+  void startKeepsARecordThatIsRecentLockedOrOfItsOwnCluster() throws IOException {
+    FileTrees.deleteTree(dataDirectory);
+    var _ = directory.openMemory("other", 1, parent);
+    assertThat(file).as("recent").exists();
+
+    backdateRecord();
+    var _ = directory.openMemory(CLUSTER_ID, 2, parent);
+    assertThat(file).as("of the same cluster").exists();
+
+    BootMemoryFile running = (BootMemoryFile) openMemory(1);
+    backdateRecord();
+    var _ = directory.openMemory("other", 2, parent);
+    assertThat(file).as("locked").exists();
+    running.close();
+  }
+
+  private void backdateRecord() throws IOException {
+    Files.setLastModifiedTime(
+        file,
+        FileTime.from(Instant.now().minus(BootMemoryDirectory.ORPHAN_AGE_MIN.multipliedBy(2))));
   }
 
   private BootMemory openMemory(int nodeId) {
