@@ -30,6 +30,7 @@ final class PeerLink {
   private long directSequence;
   private long relayedSequence;
   private long lastPingNanos;
+  private long idleEndNanos;
   private long pingsSinceDirectPong;
   private long pingsSinceAnyPong;
 
@@ -39,6 +40,7 @@ final class PeerLink {
     this.candidates = candidates;
     this.sender = sender;
     lastPingNanos = loop.nanoTime() - PING_INTERVAL.toNanos();
+    idleEndNanos = lastPingNanos;
   }
 
   /** Returns {@link NodeInfo#NO_NODE} for the direct link. */
@@ -46,9 +48,15 @@ final class PeerLink {
     return relayId;
   }
 
+  /** An idle link may have been repaired, so its next ping must first time out. */
   boolean isBroken() {
     return pingsSinceDirectPong >= BROKEN_PING_COUNT
-        && loop.nanoTime() - lastPingNanos < IDLE_TIMEOUT.toNanos();
+        && !isIdle()
+        && loop.hasElapsed(PING_TIMEOUT, idleEndNanos);
+  }
+
+  private boolean isIdle() {
+    return loop.hasElapsed(IDLE_TIMEOUT, lastPingNanos);
   }
 
   boolean isUnreachable() {
@@ -60,6 +68,9 @@ final class PeerLink {
    */
   void onTraffic() {
     if (loop.nanoTime() - lastPingNanos >= PING_INTERVAL.toNanos()) {
+      if (isIdle()) {
+        idleEndNanos = loop.nanoTime();
+      }
       sendPings();
       long sequence = sentSequence;
       loop.schedule(
