@@ -1,5 +1,6 @@
 package io.twoshape.server.config;
 
+import io.twoshape.server.disk.FileLocks;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.util.NetUtil;
@@ -26,9 +27,6 @@ public final class ClusterDirectory {
   static final String DATA_ROOT = "data";
   private static final String SCHEMA_FILE = "initial-schema.yaml";
   private static final String LINK_FILE = "link.json";
-
-  // A file lock excludes other processes only.
-  private static final Object UPDATE_LOCK = new Object();
 
   private final Path path;
 
@@ -144,16 +142,7 @@ public final class ClusterDirectory {
   }
 
   private void updateConfig(UnaryOperator<ClusterConfig> change) {
-    synchronized (UPDATE_LOCK) {
-      try (FileChannel lockFile =
-          FileChannel.open(
-              path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-        lockFile.lock();
-        writeConfig(change.apply(getConfig()));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    FileLocks.runLocked(path, "cluster.lock", () -> writeConfig(change.apply(getConfig())));
   }
 
   private void replaceFile(String name, String text) {

@@ -1,5 +1,6 @@
 package io.twoshape.server.launcher;
 
+import io.twoshape.server.disk.FileLocks;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.SchemaFile;
@@ -220,7 +221,19 @@ public final class LocalCluster implements AutoCloseable {
   private static ClusterDirectory createDirectory(Path path, LocalClusterOptions options) {
     // An invalid schema must leave no directory, and a port lease needs one.
     var _ = Optional.ofNullable(options.database().schemaFile()).map(SchemaFile::load);
-    PortAllocator ports = new PortAllocator(FileTrees.createPrivateDirectory(path));
+    FileLocks.runLocked(
+        FileTrees.createPrivateDirectory(path),
+        NodeProcesses.START_LOCK_FILE,
+        () -> {
+          if (!ClusterDirectory.containsCluster(path)) {
+            initializeDirectory(path, options);
+          }
+        });
+    return ClusterDirectory.open(path);
+  }
+
+  private static void initializeDirectory(Path path, LocalClusterOptions options) {
+    PortAllocator ports = new PortAllocator(path);
     List<NodeInfo> nodes = new ArrayList<>();
     for (Site site : options.sites()) {
       for (int i = 0; i < options.controlNodesPerSite() + options.storeNodesPerSite(); i++) {
@@ -235,6 +248,5 @@ public final class LocalCluster implements AutoCloseable {
         ClusterInitializer.createDirectory(
             path, new Topology(options.database(), nodes, options.settings(), false), true);
     directory.writeLinkConditions(options.link());
-    return directory;
   }
 }

@@ -127,7 +127,7 @@ final class NodeCommandLine {
             .fileKey();
   }
 
-  private static String formatIdentity(ClusterConfig config, int nodeId) {
+  static String formatIdentity(ClusterConfig config, int nodeId) {
     return IDENTITY_OPTION + nodeId + "@" + config.clusterId();
   }
 

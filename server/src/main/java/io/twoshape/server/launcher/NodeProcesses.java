@@ -1,5 +1,6 @@
 package io.twoshape.server.launcher;
 
+import io.twoshape.server.disk.FileLocks;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
@@ -26,6 +27,8 @@ import java.util.function.Function;
 
 /** The processes of one cluster's nodes on this machine. It is thread-safe. */
 public final class NodeProcesses {
+  static final String START_LOCK_FILE = "start.lock";
+
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration PORT_TIMEOUT = Duration.ofSeconds(10);
@@ -109,6 +112,11 @@ public final class NodeProcesses {
 
   /** Starts the node unless it is running, without waiting for it to be ready. */
   synchronized void startNode(int nodeId) {
+    // Of two processes of one node, the one that exits could have its pid recorded last.
+    FileLocks.runLocked(directory.getPath(), START_LOCK_FILE, () -> spawnUnlessRunning(nodeId));
+  }
+
+  private void spawnUnlessRunning(int nodeId) {
     if (findProcess(nodeId).isPresent()) {
       return;
     }

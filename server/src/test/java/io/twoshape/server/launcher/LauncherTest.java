@@ -2,6 +2,8 @@ package io.twoshape.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.server.disk.FileLocks;
+import java.util.concurrent.FutureTask;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.server.config.ClusterConfig;
@@ -36,6 +38,35 @@ class LauncherTest {
       assertThat(unrelated.waitFor(Duration.ofMillis(200))).isFalse();
     } finally {
       unrelated.destroyForcibly();
+    }
+  }
+
+  /** The test takes the part of a concurrent command, which is starting node 1. */
+  @Test
+  void startWaitsForAConcurrentStartAndKeepsItsProcess() throws Exception {
+    NodeInfo node = new PortAllocator(path).allocateNode(1, NodeInfo.Role.STORE, Site.A);
+    ClusterDirectory directory = createDirectory(path, node, 1);
+    String identity = NodeCommandLine.formatIdentity(directory.getConfig(), 1);
+    Process firstProcess = new ProcessBuilder("sh", "-c", "read line", identity, "1").start();
+    LocalCluster cluster = LocalCluster.attach(path);
+    FutureTask<Void> secondStart = new FutureTask<>(() -> cluster.startNode(1), null);
+    try {
+      FileLocks.runLocked(
+          path,
+          NodeProcesses.START_LOCK_FILE,
+          () -> {
+            Thread thread = Thread.ofPlatform().start(secondStart);
+            while (thread.isAlive() && thread.getState() != Thread.State.BLOCKED) {
+              Thread.yield();
+            }
+            directory.recordProcess(1, firstProcess.pid());
+          });
+      secondStart.get();
+
+      assertThat(cluster.findProcess(1)).contains(firstProcess.toHandle());
+    } finally {
+      firstProcess.destroyForcibly();
+      cluster.stop();
     }
   }
 
