@@ -13,7 +13,7 @@ import java.util.Optional;
  * @param sharedPosition below {@code position} if a restored primary has reported that it reuses
  *     the later positions
  * @param endPositions the last commit before each of the shard's promotions
- * @param timelines the newest ones, oldest first
+ * @param timelines the newest ones, oldest first. The timeline of an earlier commit is unknown.
  * @param attemptId the last promotion that was prepared or cancelled, or 0
  * @param detached whether the shard has recorded that the stream to its copy ended
  * @param serving whether the shard accepts writes
@@ -58,11 +58,15 @@ public record ShardCopy(
    * replaced.
    */
   public boolean hasInherited(ShardCopy lost, long version) {
+    // Histories that agree at one position also agree at all earlier ones.
+    long position = Math.max(version, Math.max(getKnownPositionMin(), lost.getKnownPositionMin()));
     return endPositions.stream()
             .anyMatch(end -> version <= end && Promotions.haveSameId(version, end))
-        && findTimelineId(version)
-            .flatMap(id -> lost.findTimelineId(version).map(id::equals))
-            .orElse(true);
+        && findTimelineId(position).equals(lost.findTimelineId(position));
+  }
+
+  private long getKnownPositionMin() {
+    return timelines.isEmpty() ? 0 : timelines.get(0).firstPosition();
   }
 
   private Optional<Long> findTimelineId(long version) {

@@ -94,9 +94,7 @@ final class ShardPromoter {
         state.getPosition(),
         state.getSharedPosition(),
         state.getPromotion().endPositions(),
-        state.getTimelines().starts().stream()
-            .map(start -> new ShardCopy.Timeline(start.position(), start.id()))
-            .toList(),
+        state.getTimelines().listKnownTimelines(),
         state.getPromotion().attemptId(),
         state.getPromotion().preparation(),
         isDetached(),

@@ -1,5 +1,6 @@
 package io.twoshape.store.state;
 
+import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.store.storage.ChangeId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,14 @@ public record Timelines(List<Start> starts) {
   /** Returns the lowest position whose timeline is still known. */
   public long getPositionMin() {
     return starts.size() == COUNT_MAX ? starts.getFirst().position : 0;
+  }
+
+  /** Returns the timelines from {@link #getPositionMin} on, including that with id 0. */
+  public List<ShardCopy.Timeline> listKnownTimelines() {
+    return Stream.concat(
+            Stream.of(new Start(0, 0)).filter(_ -> starts.size() < COUNT_MAX), starts.stream())
+        .map(start -> new ShardCopy.Timeline(start.position, start.id))
+        .toList();
   }
 
   /** Returns the timeline of {@code position}, which must be at least {@link #getPositionMin}. */

@@ -2,6 +2,9 @@ package io.twoshape.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import net.jqwik.api.Example;
+import io.twoshape.core.driver.ShardCopy;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -44,6 +47,56 @@ final class TimelinesTest {
     if (primary.getPositionMin() == 0) {
       assertThat(sharedPosition).isEqualTo(Math.min(backupPosition, standbyPosition));
     }
+  }
+
+  /**
+   * The lost primary was restored to {@code backupPosition}. Positions 1 and 2 have no timeline,
+   * like those that release 0.2.0 wrote.
+   */
+  @Property(tries = 200, seed = "1")
+  void survivorHasInheritedNoCommitThatFollowedARestore(
+      @ForAll @IntRange(max = 40) int backupPosition,
+      @ForAll @IntRange(max = 40) int standbyPosition,
+      @ForAll @IntRange(min = 1, max = 2 * Timelines.COUNT_MAX) int laterCount) {
+    Timelines primary = createTimelines(backupPosition);
+    for (int index = 1; index <= laterCount; index++) {
+      primary = primary.addStart(backupPosition + index, -index);
+    }
+    ShardCopy lost = createCopy(primary, backupPosition + laterCount);
+    ShardCopy survivor = createCopy(createTimelines(standbyPosition), standbyPosition);
+
+    for (long version = 1; version <= 50; version++) {
+      boolean shared = version <= Math.min(backupPosition, standbyPosition);
+      if (!shared || primary.getPositionMin() == 0) {
+        assertThat(survivor.hasInherited(lost, version)).isEqualTo(shared);
+      }
+    }
+  }
+
+  @Example
+  void survivorHasInheritedTheCommitsBeforeTheOldestCommonTimeline() {
+    int position = 6 * Timelines.COUNT_MAX;
+    ShardCopy lost = createCopy(createTimelines(position + 9), position + 9);
+
+    assertThat(createCopy(createTimelines(position), position).hasInherited(lost, 1)).isTrue();
+  }
+
+  private static ShardCopy createCopy(Timelines timelines, long position) {
+    return new ShardCopy(
+        0,
+        1,
+        1,
+        position,
+        position,
+        List.of(position),
+        timelines.listKnownTimelines(),
+        0,
+        ShardCopy.Preparation.NONE,
+        false,
+        false,
+        "",
+        "",
+        ShardCopy.AGE_UNKNOWN);
   }
 
   private static Timelines createTimelines(int lastPosition) {
