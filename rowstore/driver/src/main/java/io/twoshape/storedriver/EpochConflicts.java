@@ -1,5 +1,6 @@
 package io.twoshape.storedriver;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.store.control.ControlMessage.Report;
 import io.twoshape.store.control.EpochIdentity;
@@ -16,8 +17,11 @@ final class EpochConflicts {
   private final Map<Integer, Long> epochNumbersByNodeId = new TreeMap<>();
   private final Set<EpochIdentity> expected = new HashSet<>();
   private EpochIdentity committed = EpochIdentity.of(Epoch.INITIAL);
+  private Site primarySite = Epoch.INITIAL.primarySite();
+  private boolean logConfirmed;
 
   void setEpoch(Epoch epoch) {
+    primarySite = epoch.primarySite();
     committed = EpochIdentity.of(epoch);
     expected.removeIf(identity -> identity.number() <= epoch.number());
   }
@@ -36,6 +40,8 @@ final class EpochConflicts {
         || reported.equals(committed)
         || expected.contains(reported)) {
       epochNumbersByNodeId.remove(nodeId);
+      logConfirmed |=
+          report.shards().stream().anyMatch(shard -> shard.status().site() == primarySite);
       return report;
     }
     epochNumbersByNodeId.put(nodeId, reported.number());
@@ -50,6 +56,11 @@ final class EpochConflicts {
             report.sequence(),
             List.of(),
             report.heartbeat());
+  }
+
+  /** Every primary shard has each finished step, so one report shows that the log lacks none. */
+  boolean isLogConfirmed() {
+    return logConfirmed;
   }
 
   Optional<String> findConflict(IntPredicate isLive) {

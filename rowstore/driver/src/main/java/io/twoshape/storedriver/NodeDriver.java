@@ -92,6 +92,11 @@ public interface NodeDriver {
     return 0;
   }
 
+  /** Returns whether a primary shard has shown this process that its control log is current. */
+  default boolean isLogConfirmed() {
+    return true;
+  }
+
   /** Describes a shard's epoch that the control log lacks, as after a restore from a backup. */
   default Optional<String> findEpochConflict() {
     return Optional.empty();

@@ -140,6 +140,14 @@ public final class StoreDriver implements DatabaseDriver {
       return List.of(new Gate("control-log", false, conflict.get()));
     }
     return switch (query.transition()) {
+      // Every other step waits until the shards have acknowledged the current epoch.
+      case Transition.Rollback _, Transition.EnableOldShape _ when !nodes.isLogConfirmed() ->
+          List.of(
+              new Gate(
+                  "control-log",
+                  false,
+                  "no shard of site %s has reported its epoch to this control leader, whose log may be a backup; start the store nodes"
+                      .formatted(query.from().primarySite())));
       // A restarted site serves once it has no standby. Only a detach carries the operator's word.
       case Transition.Rollback _ when query.from().replicating() && !query.to().replicating() ->
           createPromotionProblems().describeUnconfirmedShard(query.from()).stream()

@@ -313,6 +313,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public boolean isLogConfirmed() {
+    return conflicts.isLogConfirmed();
+  }
+
+  @Override
   public Optional<String> findEpochConflict() {
     return conflicts.findConflict(this::isLive);
   }

@@ -94,6 +94,30 @@ class SoleVoterScheduleTest {
     finishMigration();
   }
 
+  /** No running node knows that the restored control log lacks an epoch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controlVoterOnAnOldDiskCommitsNoEpochWhileTheShardsAreSilent(boolean rollsBack) {
+    SimNode voter = controlNodes.getFirst();
+    var backup = cluster.copyDisks(List.of(voter));
+    long restoredEpoch = harness.epochs.getLatest().number();
+    Runnable restoreHistory = harness.raft.saveHistories(List.of(Group.CONTROL));
+    harness.runCommand(new Command.Rollback(Phase.DUAL_SHAPE, true));
+    cluster.getNodes().forEach(SimNode::losePower);
+    runSeconds(1);
+    restoreHistory.run();
+    cluster.restoreDisks(backup);
+    runSeconds(5);
+
+    harness.submitCommand(
+        rollsBack
+            ? new Command.Rollback(Phase.BASELINE, true)
+            : new Command.Advance(Phase.SITE_CUTOVER, true));
+    runSeconds(20);
+
+    assertThat(voter.findControl().getEpoch().number()).isEqualTo(restoredEpoch);
+  }
+
   @Test
   void intactDisksResumeAlsoWithoutTheOtherSite() {
     writeStatus("new");
