@@ -9,6 +9,14 @@ public interface RecoveryGuard {
     return true;
   }
 
+  /**
+   * Returns whether a node that would know of a later target has confirmed this one. Voters without
+   * a boot record need that, because all of them may have forgotten that they were replaced.
+   */
+  default boolean isTargetCurrent() {
+    return true;
+  }
+
   /** Returns false while {@link RaftSettings#trustDisk} could discard a committed entry. */
   default boolean allowsTrust() {
     return true;

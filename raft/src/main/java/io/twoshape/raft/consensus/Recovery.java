@@ -90,7 +90,11 @@ final class Recovery {
     if (isAdmitted()) {
       return List.of();
     }
-    return listRequiredPeers(findBestLog()).stream().filter(peerId -> !hasEntries(peerId)).toList();
+    LogSummary best = findBestLog();
+    return Stream.concat(
+            listRequiredPeers(best).stream().filter(peerId -> !hasEntries(peerId)),
+            listSilentSuccessors(best).stream())
+        .toList();
   }
 
   /** See {@link io.twoshape.raft.RaftGroup#listVetoingNodes}. */
@@ -251,6 +255,7 @@ final class Recovery {
         || voters.isEmpty()
         || Quorum.hasMajorityOfAnySet(best.configuration(), voterId -> !hasEntries(voterId))
         || !isMembershipConfirmed(best, listVetoNodeIds())
+        || mayHaveBeenReplaced(best)
         || (requiredIds.isEmpty() && !isSoleVoterConfirmed())) {
       return;
     }
@@ -323,6 +328,31 @@ final class Recovery {
     return !vetoes.hasLaterVoters(best)
         && (best.position().index() <= 1
             || (guard.isTargetConfirmed() && vetoes.haveAnswered(vetoNodeIds, tickNumber)));
+  }
+
+  /** Polled voters on old disks agree with each other, so silence elsewhere proves nothing. */
+  private boolean mayHaveBeenReplaced(LogSummary best) {
+    return best.position().index() > 1
+        && (!guard.isTargetCurrent() || !listSilentSuccessors(best).isEmpty());
+  }
+
+  /**
+   * Returns the target's new voters that have not answered, if it replaces several voters of {@code
+   * best}. A single replacement is known to a remaining voter (journal/membership-changes.md).
+   */
+  private List<Integer> listSilentSuccessors(LogSummary best) {
+    Configuration configuration = best.configuration();
+    return replica.getGoal().map(MembershipGoal::target).stream()
+        .filter(
+            target ->
+                configuration.getVoters().stream().filter(id -> !target.contains(id)).count() > 1)
+        .flatMap(target -> target.voters().stream())
+        .filter(
+            id ->
+                id != node.nodeId
+                    && !configuration.getPossibleVoters().contains(id)
+                    && !replyTicksByPeer.containsKey(id))
+        .toList();
   }
 
   private List<Integer> listVetoNodeIds() {

@@ -92,8 +92,8 @@ public final class BootRecord {
 
   /**
    * Compares a group with its record. Call it once the log has the state machine's checkpoint,
-   * since state files of another age make the log drop its entries. The log must already have
-   * the term of {@link #getRecordedTerm}.
+   * since state files of another age make the log drop its entries. The log must already have the
+   * term of {@link #getRecordedTerm}.
    */
   public void onGroupOpened(int groupId, GroupLog log) {
     GroupState recorded = unopenedGroups.remove(groupId);

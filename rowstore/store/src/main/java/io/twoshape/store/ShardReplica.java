@@ -160,6 +160,14 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     return node.epochs().isMapConfirmed();
   }
 
+  /** A standby acknowledges no write, and must elect leaders while its primary is unreachable. */
+  @Override
+  public boolean isTargetCurrent() {
+    Epoch announced = node.epochs().getAnnouncedEpoch();
+    return node.epochs().isMapCurrent()
+        || !shard.isPrimaryIn(announced.number() > 0 ? announced : state.getCommittedEpoch());
+  }
+
   @Override
   public boolean allowsTrust() {
     return !trustCheck.hasMissingChanges();

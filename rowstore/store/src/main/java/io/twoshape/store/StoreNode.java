@@ -336,7 +336,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
    * still serve nothing without a confirmed epoch.
    */
   public void prepareControlRecovery() {
-    controlLink.startMapConfirmation();
+    controlLink.confirmMapForOperator();
+  }
+
+  @Override
+  public boolean isMapCurrent() {
+    return controlLink.isMapCurrent();
   }
 
   @Override
@@ -425,6 +430,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       }
       if (!isMapConfirmed()) {
         continue;
+      }
+      if (group.recovering() && group.awaitedMembers().isEmpty() && !replica.isTargetCurrent()) {
+        return Optional.of(
+            "shard "
+                + shard.index()
+                + " is recovering, and no control leader has confirmed that its replicas have not been replaced; start the control nodes, or run 'cluster confirm-primary' if these disks are not old copies");
       }
       if (group.recovering() || group.leaderId() == NodeInfo.NO_NODE) {
         return Optional.of(

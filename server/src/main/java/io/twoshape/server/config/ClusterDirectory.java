@@ -1,6 +1,5 @@
 package io.twoshape.server.config;
 
-import io.twoshape.server.disk.FileLocks;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.util.NetUtil;
@@ -9,14 +8,13 @@ import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Json;
 import io.twoshape.server.disk.FileDisk;
+import io.twoshape.server.disk.FileLocks;
 import io.twoshape.server.upgrade.ConfigUpgrade;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 

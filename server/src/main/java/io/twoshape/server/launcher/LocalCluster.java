@@ -1,6 +1,5 @@
 package io.twoshape.server.launcher;
 
-import io.twoshape.server.disk.FileLocks;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.SchemaFile;
@@ -13,6 +12,7 @@ import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.Topology;
 import io.twoshape.server.disk.BootMemoryDirectory;
+import io.twoshape.server.disk.FileLocks;
 import io.twoshape.server.disk.FileTrees;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.twoshape.server.launcher;
 
-import io.twoshape.server.disk.FileLocks;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
@@ -8,6 +7,7 @@ import io.twoshape.server.Posix;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
+import io.twoshape.server.disk.FileLocks;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.disk.UncheckedIo;
 import java.io.File;

@@ -2,8 +2,6 @@ package io.twoshape.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.server.disk.FileLocks;
-import java.util.concurrent.FutureTask;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.server.config.ClusterConfig;
@@ -13,12 +11,14 @@ import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.MemoryBudget;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.Topology;
+import io.twoshape.server.disk.FileLocks;
 import io.twoshape.server.disk.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -110,6 +110,63 @@ class OldDiskScheduleTest {
     finishMigration();
   }
 
+  /** The third replica has been cut off since before the replacements, and has an epoch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedReplicasOnOldDisksTrustNoPeerThatMissedTheChange(boolean reachesControlNodes) {
+    List<SimNode> successors = restoreReplacedReplicas();
+    if (reachesControlNodes) {
+      world.getNetwork().heal();
+      world.getNetwork().partition(listIds(storesAtA), listIds(successors));
+    }
+
+    assertFormerReplicasElectNoLeader();
+    world.getNetwork().heal();
+    finishMigration();
+  }
+
+  /** Cuts off site A's first store nodes, replaces them, and restores two on their old disks. */
+  private List<SimNode> restoreReplacedReplicas() {
+    advanceTo(Phase.DUAL_SHAPE);
+    List<SimNode> restored = storesAtA.subList(0, 2);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(restored);
+    SimNode cutOff = storesAtA.getLast();
+    List<SimNode> successors =
+        storesAtA.stream().map(_ -> cluster.startNewNode(NodeInfo.Role.STORE, Site.A)).toList();
+    world.getNetwork().isolate(cutOff.getId());
+    successors.forEach(node -> harness.runCommand(new Command.AddNode(node.getInfo())));
+    harness.runCommand(new Command.RemoveNode(cutOff.getId()));
+    restored.forEach(node -> harness.runCommand(new Command.DrainNode(node.getId())));
+    writeStatuses(5);
+
+    restored.forEach(SimNode::losePower);
+    runSeconds(1);
+    world.getNetwork().heal();
+    world
+        .getNetwork()
+        .partition(
+            listIds(storesAtA),
+            listIds(cluster.getNodes().stream().filter(n -> !storesAtA.contains(n)).toList()));
+    cluster.restoreDisks(backup);
+    return successors;
+  }
+
+  private void assertFormerReplicasElectNoLeader() {
+    assertThat(
+            world.tryRunUntil(
+                () ->
+                    storesAtA.stream()
+                        .flatMap(node -> Stream.ofNullable(node.findStore()))
+                        .anyMatch(store -> !store.getLeaderStatuses().isEmpty()),
+                Duration.ofSeconds(10)))
+        .as("former replicas elect a leader")
+        .isFalse();
+  }
+
+  private static List<Integer> listIds(List<SimNode> nodes) {
+    return nodes.stream().map(SimNode::getId).toList();
+  }
+
   /** The abandoned log ends before or after the group's, in the same or a higher term. */
   @ParameterizedTest
   @CsvSource({"1, 5, 10", "1, 10, 1", "3, 5, 10"})

@@ -143,6 +143,12 @@ public final class ControlLink {
   private boolean outsideNodeHeard;
   private boolean mapConfirmed;
 
+  /**
+   * The lowest map version that a control leader, a shard leader of the other site or the operator
+   * has accepted since this process started.
+   */
+  private long currentMapVersion = Long.MAX_VALUE;
+
   public ControlLink(NodeInfo self, ShardMap map, EventLoop loop, Network network, Node node) {
     this.self = self;
     this.map = map;
@@ -189,6 +195,20 @@ public final class ControlLink {
     return mapConfirmed || epoch.number() > 0 || (otherSiteOverdue && node.isDiskTrusted());
   }
 
+  /**
+   * Returns whether the map is known to be as new as this process. A store node of this site cannot
+   * tell, since it may have been cut off while the replicas moved.
+   */
+  public boolean isMapCurrent() {
+    return map.version() >= currentMapVersion;
+  }
+
+  /** Takes the operator's word, once other nodes have had the time to send a later map. */
+  public void confirmMapForOperator() {
+    startMapConfirmation();
+    currentMapVersion = 0;
+  }
+
   /** Asks every control node for a newer epoch. It is rate-limited, so call it freely. */
   public void fetchEpoch() {
     if (loop.nanoTime() - nextFetchNanos < 0) {
@@ -206,7 +226,7 @@ public final class ControlLink {
   }
 
   /** Confirms the map once other nodes have had the time to send a later one. */
-  public void startMapConfirmation() {
+  private void startMapConfirmation() {
     if (!outsideNodeHeard) {
       outsideNodeHeard = true;
       loop.schedule(WITNESS_TIMEOUT, () -> mapConfirmed = true);
@@ -218,6 +238,7 @@ public final class ControlLink {
       startMapConfirmation();
     }
     if (message instanceof Order received) {
+      currentMapVersion = Math.min(currentMapVersion, received.mapVersion());
       if (epoch.number() > 0 || checkFirstOrder(received)) {
         node.onControlEpoch(
             received.epoch() == null ? received.work().epoch() : received.epoch().epoch().number());
@@ -234,6 +255,11 @@ public final class ControlLink {
           && (Stream.of(Site.values()).noneMatch(site -> isStoreNode(sender.id(), site))
               || replacesSeveralReplicas(committed.map()))) {
         acceptMap(committed.map());
+      }
+      if (!hasControlLeader()
+          && !isMapCurrent()
+          && isStoreNode(sender.id(), self.site().getOther())) {
+        currentMapVersion = map.version();
       }
       onCommittedEpoch(sender.id(), resolveEpoch(committed.epoch()));
     } else if (message instanceof ControlMessage.DrainQuery(EpochUpdate seal)) {
@@ -298,9 +324,12 @@ public final class ControlLink {
     if (epoch.number() > 0 || otherSiteEmpty || (node.isDiskTrusted() && !stored.replicating())) {
       acceptEpoch(stored);
     }
-    Fetch fetch = new Fetch(epoch.number(), map.version(), order.term());
-    map.listShardPeers(self)
-        .forEach(peerId -> network.send(peerId, ControlMessage.PROTOCOL, fetch));
+    for (int peerId : map.listShardPeers(self)) {
+      // Only a request with epoch 0 makes a leader of the other site answer, and send its map.
+      long knownEpoch = isMapCurrent() || isStoreNode(peerId, self.site()) ? epoch.number() : 0;
+      network.send(
+          peerId, ControlMessage.PROTOCOL, new Fetch(knownEpoch, map.version(), order.term()));
+    }
   }
 
   /**

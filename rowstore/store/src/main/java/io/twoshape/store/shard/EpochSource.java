@@ -34,4 +34,9 @@ public interface EpochSource {
   default boolean isMapConfirmed() {
     return true;
   }
+
+  /** Returns false until a node outside this site's store nodes has vouched for the shard map. */
+  default boolean isMapCurrent() {
+    return true;
+  }
 }
