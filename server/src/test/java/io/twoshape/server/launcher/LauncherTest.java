@@ -57,7 +57,7 @@ class LauncherTest {
           () -> {
             Thread thread = Thread.ofPlatform().start(secondStart);
             while (thread.isAlive() && thread.getState() != Thread.State.BLOCKED) {
-              Thread.yield();
+              Thread.onSpinWait();
             }
             directory.recordProcess(1, firstProcess.pid());
           });
