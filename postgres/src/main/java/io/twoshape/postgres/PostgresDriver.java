@@ -15,6 +15,7 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.row.ErrorCode;
@@ -305,6 +306,12 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   /** Makes the step's gates wait for inspections that begin now. */
   @Override
   public Optional<String> pollFault(Transition transition, Epoch from, boolean force) {
+    if (transition instanceof Transition.DisableOldShape) {
+      Optional<String> blocker = ShardGates.findDisableBlocker(from);
+      if (blocker.isPresent()) {
+        return blocker.map(reason -> "the old shape cannot be disabled: " + reason);
+      }
+    }
     gatePollNanos = loop.nanoTime();
     WaitingStep step = new WaitingStep(transition, from.number(), force);
     if (!step.equals(waitingStep)) {
@@ -316,14 +323,26 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
       requestGates(
           to.sealed()
               ? GateRequest.Kind.CUTOVER
-              : hasGates ? GateRequest.Kind.TABLE_CHANGE : GateRequest.Kind.NONE);
+              : hasGates ? GateRequest.Kind.TABLE_CHANGE : GateRequest.Kind.NONE,
+          hasIrreversibleDdl(transition, to) ? to : null);
     }
     return Optional.empty();
   }
 
-  private void requestGates(GateRequest.Kind kind) {
+  private static boolean hasIrreversibleDdl(Transition transition, Epoch to) {
+    return transition instanceof Transition.Discard
+        || transition instanceof Transition.Cleanup
+        || (transition instanceof Transition.Advance
+            && to.phase() == Phase.CONTRACT
+            && Transitions.listChangingTables(to).stream()
+                .anyMatch(
+                    table -> !table.getDefaultReadShape().name().equals(table.shape().name())));
+  }
+
+  private void requestGates(GateRequest.Kind kind, @Nullable Epoch irreversibleEpoch) {
     long id = orders.gateRequest().id() + (kind == GateRequest.Kind.NONE ? 0 : 1);
-    GateRequest request = new GateRequest(id, kind, waitingStep != null && waitingStep.force());
+    GateRequest request =
+        new GateRequest(id, kind, waitingStep != null && waitingStep.force(), irreversibleEpoch);
     publishOrders(orders.withGateRequest(request));
     collectReports();
   }
@@ -354,7 +373,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   private void onTick() {
     if (waitingStep != null && loop.hasElapsed(GATE_REQUEST_TIMEOUT, gatePollNanos)) {
       waitingStep = null;
-      requestGates(GateRequest.Kind.NONE);
+      requestGates(GateRequest.Kind.NONE, null);
     }
     shards.forEach(this::deliverStatuses);
     publishOrders(applyPriority(orders));

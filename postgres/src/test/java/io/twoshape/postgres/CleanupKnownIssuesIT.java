@@ -16,7 +16,6 @@ final class CleanupKnownIssuesIT extends Format3Fixture {
   CleanupKnownIssuesIT() throws Exception {}
 
   @Test
-  @ExpectedFailure("cleanup's closed gates while the standby has a dependent view")
   void dependentViewAtTheStandbyBlocksCleanup() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN + "target_site: b\n");
     shard.awaitEpoch(Site.A);

@@ -129,6 +129,23 @@ final class MovedTableIT extends ReleaseFixture {
             "public.t", "parts.t_low", "public.t_new", "public.customers", "public.invoices");
   }
 
+  @Test
+  void cleanupWaitsForWhatKeepsTheTableFromMovingBack() throws Exception {
+    restoreState("0.3.0", State.CONTRACT);
+    startUpgradedDriver();
+    String function = "FUNCTION public.count_customer(customer %s.customers)";
+    String body = " RETURNS int RETURN 1";
+    owner.execute("CREATE " + function.formatted("t_v2") + body);
+    owner.execute("CREATE INDEX by_id ON t_v2.t (id); CREATE INDEX by_id ON public.customers (id)");
+    Transition cleanup = new Transition.Cleanup(null);
+    shard.waitUntil(() -> shard.describeBlockers(cleanup).contains("count_customer"));
+    owner.execute(
+        "DROP " + function.formatted("t_v2") + "; CREATE " + function.formatted("public") + body);
+    shard.waitUntil(() -> shard.describeBlockers(cleanup).contains("cleanup moves t_v2.by_id"));
+    owner.execute("ALTER INDEX t_v2.by_id RENAME TO t_by_id");
+    shard.cleanUp();
+  }
+
   /** With thousands of domains, one transaction exhausts the server's lock table. */
   @Test
   void ownerReleasesManyNamesInBatches() throws Exception {

@@ -73,6 +73,10 @@ public enum Check {
       ERROR,
       "table %1$s is a partition or takes part in inheritance",
       "only a partitioned table as a whole is supported"),
+  TYPED_TABLE(
+      ERROR,
+      "table %1$s was created with OF, so its columns cannot change",
+      "run ALTER TABLE %1$s NOT OF"),
   PUBLISHED_TABLE(
       ERROR,
       "publication %1$s would send the new columns to subscribers that lack them",
@@ -92,6 +96,12 @@ public enum Check {
       ERROR,
       "column %1$s of table %2$s has the name that cleanup gives a new column",
       "rename or drop it"),
+  RESERVED_NAME_DEPENDENT(
+      ERROR,
+      "%1$s uses domain %2$s, which cleanup drops",
+      "define it again with the qualified name of the table"),
+  RELATION_NAME_TAKEN(
+      ERROR, "cleanup moves %1$s to schema %2$s, which has that name", "rename one of the two"),
   PRIMARY_KEY(ERROR, "table %1$s needs a primary key of built-in types", "add one"),
   SHAPE_SCHEMA_NAME(ERROR, "the new shape's schema cannot be named %1$s", "choose a shorter 'to'"),
   SHAPE_SCHEMA_EXISTS(ERROR, "the new shape's schema %1$s already exists", "choose another 'to'"),

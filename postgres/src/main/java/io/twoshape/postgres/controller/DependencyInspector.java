@@ -5,8 +5,8 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.replication.StandbyObserver;
 import io.twoshape.postgres.shape.CleanupScript;
-import io.twoshape.postgres.shape.ContractTrial;
 import io.twoshape.postgres.shape.ConversionChecks;
 import io.twoshape.postgres.shape.PlanDryRun;
 import io.twoshape.postgres.shape.ReplicaSnapshots;
@@ -23,7 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Keeps the lists of what would stop contract, so that the gates need no query. */
@@ -41,12 +41,37 @@ public final class DependencyInspector extends Inspector<DependencyInspector.Blo
     boolean isEmpty() {
       return contract.isEmpty() && discardByTableId.values().stream().allMatch(List::isEmpty);
     }
+
+    private boolean holdsStep(Epoch current, Epoch next) {
+      return !contract.isEmpty()
+          || StepTrial.listChangedTableIds(current, next).stream()
+              .anyMatch(id -> !discardByTableId.getOrDefault(id, List.of()).isEmpty());
+    }
+
+    private Blockers withTrial(Epoch current, StepTrial.Blocker trial) {
+      if (holdsStep(current, trial.next())) {
+        return this;
+      }
+      List<String> messages = List.of(trial.message());
+      if (Transitions.isMigrating(current)) {
+        return new Blockers(messages, boundFunctions, discardByTableId);
+      }
+      Map<Integer, List<String>> discard = new HashMap<>(discardByTableId);
+      discard.put(StepTrial.listChangedTableIds(current, trial.next()).getFirst(), messages);
+      return new Blockers(contract, boundFunctions, Map.copyOf(discard));
+    }
   }
 
-  private final ContractTrial contractTrial = new ContractTrial();
+  private final StepTrial stepTrial;
+  private final BooleanSupplier isStandbyReachable;
+  private final BooleanSupplier isStartingCopy;
 
-  DependencyInspector(ShardTerm term) {
-    super(term, Duration.ofSeconds(10), GateRequest.Kind.TABLE_CHANGE);
+  DependencyInspector(
+      ShardTerm term, BooleanSupplier isStandbyReachable, BooleanSupplier isStartingCopy) {
+    super(term, StepTrial.TIMEOUT, GateRequest.Kind.TABLE_CHANGE);
+    stepTrial = new StepTrial(term);
+    this.isStandbyReachable = isStandbyReachable;
+    this.isStartingCopy = isStartingCopy;
   }
 
   @Override
@@ -91,14 +116,6 @@ public final class DependencyInspector extends Inspector<DependencyInspector.Blo
           .forEach(
               text -> boundFunctions.add(layout.plan().locateMessage(text) + ", or pass --force"));
     }
-    if (contract.isEmpty()) {
-      GateRequest request = orders.gateRequest();
-      OptionalLong requestId =
-          request.kind() == GateRequest.Kind.TABLE_CHANGE
-              ? OptionalLong.of(request.id())
-              : OptionalLong.empty();
-      contractTrial.findBlocker(session, epoch, layouts, requestId).ifPresent(contract::add);
-    }
     Map<Integer, List<String>> discard = new HashMap<>();
     if (!migrating) {
       ShapeLayout.listInstalled(session, epoch)
@@ -119,11 +136,45 @@ public final class DependencyInspector extends Inspector<DependencyInspector.Blo
         }
       }
     }
-    return Optional.of(
+    Blockers blockers =
         new Blockers(
             locateMessages(primary, contract),
             locateMessages(primary, boundFunctions),
-            Map.copyOf(discard)));
+            Map.copyOf(discard));
+    Epoch next = orders.gateRequest().findIrreversibleEpoch(epoch).orElse(null);
+    Optional<StepTrial.Blocker> trial =
+        next == null
+            ? stepTrial.findEarlierBlocker(epoch, session)
+            : blockers.holdsStep(epoch, next) ? Optional.empty() : tryStep(orders, next, layouts);
+    return Optional.of(trial.map(each -> blockers.withTrial(epoch, each)).orElse(blockers));
+  }
+
+  /** A standby that is unreachable or has no copy holds no step. */
+  private Optional<StepTrial.Blocker> tryStep(
+      Orders orders, Epoch next, List<ShapeLayout> layouts) {
+    Epoch epoch = orders.epoch();
+    Site standbySite = epoch.primarySite().getOther();
+    SqlSession primary = getSession(epoch.primarySite());
+    Map<Site, SqlSession> sessions = new HashMap<>(Map.of(epoch.primarySite(), primary));
+    if (epoch.replicating() && isStandbyReachable.getAsBoolean()) {
+      // A copy that starts later has seen the request. See StreamSetup.
+      boolean isStarting = isStartingCopy.getAsBoolean();
+      StandbyObserver observer =
+          new StandbyObserver(term.shard(), standbySite, primary, getSession(standbySite));
+      if (observer.hasCopy()) {
+        Optional<String> work =
+            isStarting
+                ? Optional.of("the copy of a table may start")
+                : observer.findWorkBeforeDrop();
+        if (work.isPresent()) {
+          String message = work.get() + "; wait for that, or run 'migrate detach'";
+          return Optional.of(
+              new StepTrial.Blocker(next, term.shard().locateMessage(standbySite, message)));
+        }
+        sessions.put(standbySite, observer.standby());
+      }
+    }
+    return stepTrial.findBlocker(epoch, next, orders.gateRequest().id(), sessions, layouts);
   }
 
   private List<String> locateMessages(Site site, List<String> messages) {

@@ -65,6 +65,7 @@ public final class EpochInstaller extends Reconciler {
   private final long routerTimeoutMillis;
   private final Supplier<EpochInstaller> peer;
   private final ViewFence viewFence;
+  private final InstallBackoff backoff = new InstallBackoff();
   private final PromotionGuard promotionGuard;
   private final Runnable onConnectionLoss;
   private volatile @Nullable Report report;
@@ -92,7 +93,7 @@ public final class EpochInstaller extends Reconciler {
       Supplier<EpochInstaller> peer,
       PromotionGuard promotionGuard,
       Runnable onConnectionLoss) {
-    super(term, Duration.ofSeconds(5));
+    super(term, InstallBackoff.TIMEOUT);
     this.site = site;
     routerTimeoutMillis =
         Math.clamp(
@@ -105,7 +106,11 @@ public final class EpochInstaller extends Reconciler {
 
   /** Returns empty unless the database has answered recently. */
   public Optional<Report> findReport() {
-    return Optional.ofNullable(report).filter(_ -> getSilence().compareTo(REPORT_AGE_MAX) < 0);
+    return Optional.ofNullable(report).filter(_ -> !isSilent());
+  }
+
+  boolean isSilent() {
+    return getSilence().compareTo(REPORT_AGE_MAX) >= 0;
   }
 
   /** Returns why the database has refused the seal of {@code epoch} for good. */
@@ -209,6 +214,7 @@ public final class EpochInstaller extends Reconciler {
     if (primary) {
       PendingEpoch next = inCutover ? null : Objects.requireNonNull(pending);
       Epoch step = next == null ? epoch : next.epoch();
+      backoff.requireEndedBreak(step.number());
       viewFence.installEpoch(getSession(site), step, () -> installAtPrimary(step, next, epoch));
       pending = null;
       if (step.number() < epoch.number()) {
@@ -361,15 +367,25 @@ public final class EpochInstaller extends Reconciler {
           StepChecks.formatChecks(next)
               + (next.isReplay() && epoch.equals(current) ? EpochReplay.END_REPLAY : "");
     }
-    session.execute(
-        "SELECT twoshape.install_epoch(?, ?, ?, ?, ?); " + EpochRecord.formatUpdate(epoch),
-        term.term(),
-        epoch.number(),
-        epoch.primarySince(),
+    String preparation =
         new ShapeScripts.Script(
                 script.preconditions() + checks, script.locks(), script.checks(), "")
-            .formatPreparation(),
-        script.changes());
+            .formatPreparation();
+    String changes = script.changes();
+    Runnable transaction =
+        () ->
+            session.execute(
+                "SELECT twoshape.install_epoch(?, ?, ?, ?, ?); " + EpochRecord.formatUpdate(epoch),
+                term.term(),
+                epoch.number(),
+                epoch.primarySince(),
+                preparation,
+                changes);
+    if (script.locks().isEmpty()) {
+      transaction.run();
+    } else {
+      backoff.runAttempt(session, transaction);
+    }
   }
 
   /** An outdated copy stays sealed. Its session ends, so that its owner can drop the database. */

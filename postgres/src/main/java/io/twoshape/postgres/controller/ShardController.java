@@ -97,7 +97,8 @@ public final class ShardController {
     consumerFollower = new ConsumerFollower(term, this::isStreaming);
     writerMonitor = new WriterMonitor(term, this::isCutoverReady);
     routeMonitor = new RouteMonitor(term);
-    dependencyInspector = new DependencyInspector(term);
+    dependencyInspector =
+        new DependencyInspector(term, this::isStandbyReachable, streamSetup::isStartingCopy);
     lockMonitor = new TableLockMonitor(term);
     lastCopyInspector = new LastCopyInspector(term, () -> streamSetup.getStream().state());
     scheduler.addPoll(standbyGuard, this::getEpoch);
@@ -365,6 +366,10 @@ public final class ShardController {
   private boolean isConverted() {
     return workReport.progress().isScanned(orders)
         && workReport.newObjects().equals(new WorkReport.Readiness(getEpoch().number(), ""));
+  }
+
+  private boolean isStandbyReachable() {
+    return !getSteps(getEpoch().primarySite().getOther()).installer().isSilent();
   }
 
   private boolean isStreaming() {

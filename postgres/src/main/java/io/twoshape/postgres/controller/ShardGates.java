@@ -42,10 +42,7 @@ public record ShardGates(List<ShardReport> reports) {
           createLockGate(Transitions.listChangingTables(to)));
     }
     if (transition instanceof Transition.DisableOldShape) {
-      Optional<String> blocker =
-          Transitions.listChangingTables(to).stream()
-              .flatMap(table -> RetiredColumns.findDisableBlocker(table).stream())
-              .findFirst();
+      Optional<String> blocker = findDisableBlocker(to);
       if (blocker.isPresent()) {
         return List.of(new Gate("dependents", false, blocker.get()));
       }
@@ -75,6 +72,13 @@ public record ShardGates(List<ShardReport> reports) {
           createLockGate(Transitions.listChangingTables(to)));
     }
     return List.of();
+  }
+
+  /** Returns why the plan of {@code epoch} rules out disabling its old shape. */
+  public static Optional<String> findDisableBlocker(Epoch epoch) {
+    return Transitions.listChangingTables(epoch).stream()
+        .flatMap(table -> RetiredColumns.findDisableBlocker(table).stream())
+        .findFirst();
   }
 
   private List<Gate> listRemovalGates(String stepName, List<Table> tables) {

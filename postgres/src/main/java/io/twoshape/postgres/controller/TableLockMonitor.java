@@ -81,7 +81,7 @@ final class TableLockMonitor extends Inspector<Map<Integer, String>> {
   }
 
   /** Returns the tables whose next step needs their lock, by id. */
-  private static Map<Integer, CatalogTable> readTables(SqlSession session, Epoch epoch) {
+  static Map<Integer, CatalogTable> readTables(SqlSession session, Epoch epoch) {
     Map<Integer, CatalogTable> tables = new HashMap<>();
     ShapeLayout.listInstalled(session, epoch)
         .forEach(layout -> tables.put(layout.table().id(), layout.stored()));

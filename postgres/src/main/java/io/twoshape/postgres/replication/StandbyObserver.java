@@ -94,6 +94,27 @@ public record StandbyObserver(
                     "table %s is not copied yet; 'migrate status' names any obstacle"));
   }
 
+  /**
+   * Returns what a standby with a copy must finish before a script drops a column. A table's copy
+   * replays the whole stream from its own snapshot on, and fails for good on a missing column.
+   */
+  public Optional<String> findWorkBeforeDrop() {
+    String scriptEpoch = "SELECT script_epoch FROM twoshape.control";
+    if (standby.queryBoolean("SELECT EXISTS (TABLE twoshape.site_copy)")) {
+      return Optional.of("the standby's copy has not finished");
+    }
+    return describeFirst(
+            readSet(
+                standby,
+                "SELECT srrelid::regclass FROM pg_subscription_rel JOIN pg_subscription ON oid = srsubid WHERE subname = 'twoshape' AND srsubstate <> 'r'"),
+            "table %s is being copied")
+        .or(
+            () ->
+                standby.queryLong(scriptEpoch) < primary.queryLong(scriptEpoch)
+                    ? Optional.of("the standby has not applied the previous step yet")
+                    : Optional.empty());
+  }
+
   private static Optional<String> describeFirst(Set<String> tables, String format) {
     return tables.stream().findFirst().map(format::formatted);
   }

@@ -71,6 +71,7 @@ public final class StreamSetup extends Reconciler {
   private volatile StreamState stream = new StreamState(State.CONNECTING, 0);
 
   private volatile boolean isStandbyUnusable;
+  private volatile boolean isStartingCopy;
 
   /** Whether the standby is known to have its constraints, and no throttle's trigger. */
   private boolean isCopyFinished;
@@ -83,6 +84,11 @@ public final class StreamSetup extends Reconciler {
 
   public StreamState getStream() {
     return stream;
+  }
+
+  /** Returns whether a step that has not seen the current gate request may start a table's copy. */
+  public boolean isStartingCopy() {
+    return isStartingCopy;
   }
 
   /** Returns whether nothing can reach the standby until the operator empties it. */
@@ -450,7 +456,15 @@ public final class StreamSetup extends Reconciler {
         newTables.stream()
             .filter(name -> isReadyForCopy(epoch.primarySite(), name))
             .collect(Collectors.toSet());
-    if (!tables.isEmpty()) {
+    if (tables.isEmpty()) {
+      return;
+    }
+    isStartingCopy = true;
+    try {
+      // Either this sees a gate's request, or that gate sees the flag or the copy.
+      if (isDropExpected(epoch)) {
+        return;
+      }
       isCopyFinished = false;
       StreamEndpoint primary = getPrimary(epoch);
       primary.publishTables(Sets.difference(tables, primary.listPublishedTables()));
@@ -458,7 +472,16 @@ public final class StreamSetup extends Reconciler {
       throttle.setRate(work);
       throttle.addTriggers(tables);
       getStandby(epoch).refreshSubscription(true);
+    } finally {
+      isStartingCopy = false;
     }
+  }
+
+  /** See {@link StandbyObserver#findWorkBeforeDrop}. */
+  private boolean isDropExpected(Epoch epoch) {
+    Orders orders = term.orders().get();
+    return orders.epoch().number() != epoch.number()
+        || orders.gateRequest().findIrreversibleEpoch(epoch).isPresent();
   }
 
   private Set<String> listUnsubscribedTables(Epoch epoch) {

@@ -20,13 +20,10 @@ public record CleanupScript(SqlSession session, Table table) {
 
   /** Returns an empty script unless the epoch's table is cleaned up, and the database's is not. */
   Script planScript() {
-    if (!table.cleanedUp()
-        || EpochRecord.readEpoch(session).tables().stream()
-            .anyMatch(installed -> installed.id() == table.id() && installed.cleanedUp())) {
+    if (!isDue()) {
       return Script.EMPTY;
     }
     Optional<MovedTable> moved = MovedTable.findMoved(session, table);
-    moved.ifPresent(each -> each.releaseNames(session));
     return findTableName()
         .map(
             name ->
@@ -45,6 +42,19 @@ public record CleanupScript(SqlSession session, Table table) {
                     .formatted(Sql.quoteText(getViewSchema()))))
         // The owner may have dropped the table, or its record.
         .append(new Script(ShapeScripts.formatRemoval(RetiredValues.formatSchemaName(table))));
+  }
+
+  /** Commits the part of a cleanup that one transaction may be too small for. */
+  void releaseNames() {
+    if (isDue()) {
+      MovedTable.findMoved(session, table).ifPresent(moved -> moved.releaseNames(session));
+    }
+  }
+
+  private boolean isDue() {
+    return table.cleanedUp()
+        && EpochRecord.readEpoch(session).tables().stream()
+            .noneMatch(installed -> installed.id() == table.id() && installed.cleanedUp());
   }
 
   /** Returns what cleanup would break or could not drop, with the remedy. */

@@ -13,11 +13,6 @@ import java.util.Map;
  * the stored column lacks until contract. A foreign key's action SET DEFAULT is such an update.
  */
 record DefaultAssignments(ShapeLayout layout) implements OperationSteps {
-  @Override
-  public boolean needsContractTrial() {
-    return false;
-  }
-
   /** A derived foreign key acts already in expand. The trigger sorts before those that compare. */
   @Override
   public String formatInstallation(boolean isTargetWritable) {

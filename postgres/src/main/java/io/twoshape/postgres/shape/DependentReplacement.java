@@ -181,7 +181,7 @@ record DependentReplacement(ShapeLayout layout, ReplaceDependents operation)
 
   /** Contract cannot be undone, so its SQL must have succeeded once on the contracted columns. */
   static void tryContract(SqlSession session, ShapeLayout layout, List<ShapeLayout> planLayouts) {
-    // The driver's own objects would be in the way, so a later attempt has only the ContractTrial.
+    // The driver's own objects would be in the way, so a later attempt has only the StepTrial.
     List<ShapeLayout> layouts =
         planLayouts.stream()
             .filter(each -> Installation.findInstalled(session, each.table()).isEmpty())

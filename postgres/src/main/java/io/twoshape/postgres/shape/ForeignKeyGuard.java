@@ -9,11 +9,6 @@ import io.twoshape.postgres.sql.Sql;
  */
 public record ForeignKeyGuard(ShapeLayout layout) implements OperationSteps {
   @Override
-  public boolean needsContractTrial() {
-    return false;
-  }
-
-  @Override
   public String formatInstallation(boolean isTargetWritable) {
     return formatGuards(layout.stored().formatId(), /* replacesExisting= */ true);
   }

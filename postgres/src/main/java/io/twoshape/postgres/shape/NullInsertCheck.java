@@ -13,11 +13,6 @@ import java.util.stream.Stream;
  */
 record NullInsertCheck(ShapeLayout layout) implements OperationSteps {
   @Override
-  public boolean needsContractTrial() {
-    return false;
-  }
-
-  @Override
   public void validateOperation(SqlSession session) {
     for (Translation translation : layout.listTwoWayTranslations()) {
       if (!layout.usesView()

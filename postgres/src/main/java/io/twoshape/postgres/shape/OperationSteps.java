@@ -42,11 +42,6 @@ interface OperationSteps {
     return listSteps(layout).stream().map(formatter).collect(Collectors.joining());
   }
 
-  /** Returns whether contract depends on objects that only a {@link ContractTrial} can check. */
-  default boolean needsContractTrial() {
-    return true;
-  }
-
   /** Throws {@link InvalidInputException}. The caller rolls the session's transaction back. */
   default void validateOperation(SqlSession session) {}
 

@@ -19,8 +19,15 @@ import java.util.stream.Collectors;
  * replaces the view once it can.
  */
 public final class ViewFence {
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
+
+  /** With thousands of partitions, the DDL can exceed its timeout or the server's lock table. */
+  private static final List<String> FENCED_SQL_STATES =
+      List.of(
+          DatabaseException.LOCK_NOT_AVAILABLE,
+          DatabaseException.QUERY_CANCELED,
+          DatabaseException.OUT_OF_MEMORY,
+          INSUFFICIENT_PRIVILEGE);
 
   private final ShardTerm term;
 
@@ -120,13 +127,13 @@ public final class ViewFence {
                 Sql.quoteText(installation.withFence().formatComment()));
   }
 
-  /** Returns false after a lock timeout, or if the role lacks a privilege. */
+  /** Returns false after a failure that a fence avoids. */
   private static boolean tryTransaction(Runnable transaction) {
     try {
       transaction.run();
       return true;
     } catch (DatabaseException e) {
-      if (!List.of(LOCK_NOT_AVAILABLE, INSUFFICIENT_PRIVILEGE).contains(e.getSqlState())) {
+      if (!FENCED_SQL_STATES.contains(e.getSqlState())) {
         throw e;
       }
       return false;

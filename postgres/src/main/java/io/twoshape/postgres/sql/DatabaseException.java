@@ -7,6 +7,12 @@ import org.postgresql.util.PSQLException;
 
 /** A failed statement, or a database in a state that needs its operator. */
 public final class DatabaseException extends RuntimeException {
+  public static final String LOCK_NOT_AVAILABLE = "55P03";
+  public static final String QUERY_CANCELED = "57014";
+
+  /** The server also reports a full lock table with this state. */
+  public static final String OUT_OF_MEMORY = "53200";
+
   private static final long serialVersionUID = 1L;
 
   /**

@@ -34,4 +34,16 @@ WHERE attrelid = table_id AND attname = renamed.final_name AND renamed.current_n
   AND attname NOT IN (SELECT twoshape.list_dropped_columns(table_id)
                       UNION SELECT current_name FROM twoshape.list_recorded_columns(table_id)
                       WHERE final_name IS NOT NULL AND current_name IS NOT NULL)
+UNION
+SELECT 'reserved-name-dependent', ARRAY[pg_describe_object(classid, objid, objsubid), contypid::regtype::text]
+FROM schemas JOIN pg_constraint ON connamespace = schemas.oid AND conname = 'reserved_by_twoshape'
+  JOIN pg_type ON pg_type.oid = contypid
+  JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (contypid, typarray) AND deptype = 'n'
+UNION
+-- A table takes its indexes and sequences with it.
+SELECT 'relation-name-taken', ARRAY[own.oid::regclass::text, other.relnamespace::regnamespace::text]
+FROM plan, pg_class AS own JOIN pg_class AS other ON other.relname = own.relname
+WHERE own.relnamespace IN (SELECT oid FROM schemas) AND other.relnamespace = (SELECT twoshape.find_original_schema(table_id) FROM plan)
+  AND own.relkind IN ('i', 'I', 'S') AND other.oid <> own.oid
+  AND (own.oid IN (SELECT indexrelid FROM pg_index WHERE indrelid = table_id) OR (own.tableoid, own.oid) IN (TABLE handled))
 ORDER BY 2

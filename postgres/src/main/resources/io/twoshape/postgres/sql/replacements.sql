@@ -101,3 +101,26 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'TS100' THEN
   RETURN;
 END $$;
+
+-- As try_script, but returns the error. The server counts a drop even if it is undone, and dropped-objects.sql must
+-- not take that for one that it has missed.
+CREATE OR REPLACE FUNCTION twoshape.try_step(script text, OUT state text, OUT message text) LANGUAGE plpgsql AS $$
+DECLARE
+  earlier_counts constant jsonb := (
+    SELECT jsonb_object_agg(catalog_id, pg_stat_get_xact_tuples_deleted(catalog_id)) FROM twoshape.drop_counts);
+  detail text;
+BEGIN
+  BEGIN
+    PERFORM twoshape.try_script(script);
+  EXCEPTION WHEN OTHERS OR query_canceled THEN
+    GET STACKED DIAGNOSTICS state = RETURNED_SQLSTATE, message = MESSAGE_TEXT, detail = PG_EXCEPTION_DETAIL;
+    -- The detail of another error may quote a row.
+    IF state = '2BP01' THEN
+      message := concat_ws(': ', message, nullif(split_part(detail, E'\n', 1), ''));
+    END IF;
+  END;
+  UPDATE twoshape.drop_counts
+  SET drop_count = drop_count + pg_stat_get_xact_tuples_deleted(catalog_id) - (earlier_counts ->> catalog_id::text)::bigint
+  WHERE earlier_counts ->> catalog_id::text IS NOT NULL;
+  PERFORM pg_stat_force_next_flush();
+END $$;

@@ -113,7 +113,8 @@ SELECT 'stored-row-type', ARRAY[pg_describe_object(classid, objid, objsubid), ta
 FROM plan, tables JOIN pg_type AS row_type ON typrelid = tables.oid
   JOIN pg_type ON pg_type.oid = row_type.oid OR pg_type.typbasetype = row_type.oid AND pg_type.oid IN (TABLE reserved_types)
   JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, pg_type.typarray)
-WHERE replaced <> '{}' AND deptype = 'n'
+-- PostgreSQL also refuses to add a column with a default, as expand or contract does.
+WHERE (replaced <> '{}' OR changes_columns OR is_starting) AND deptype = 'n'
   AND (classid = 'pg_type'::regclass AND objid NOT IN (TABLE reserved_types) OR EXISTS (SELECT FROM pg_class WHERE classid = tableoid AND oid = objid AND relkind <> 'v'))
 UNION
 SELECT 'track-counts', ARRAY['track_counts']::text[] WHERE NOT current_setting('track_counts')::boolean
@@ -139,6 +140,9 @@ FROM tables JOIN pg_class ON pg_class.oid = tables.oid WHERE relforcerowsecurity
 UNION
 SELECT 'inheritance', ARRAY[table_id]::text[]
 FROM plan JOIN pg_class ON oid = table_id JOIN pg_inherits ON inhrelid = table_id OR (inhparent = table_id AND relkind = 'r')
+UNION
+SELECT 'typed-table', ARRAY[table_id]::text[]
+FROM plan JOIN pg_class ON oid = table_id WHERE reloftype <> 0 AND (changes_columns OR is_starting)
 UNION
 SELECT 'published-table', ARRAY[quote_ident(pubname), tables.oid::regclass::text]::text[]
 FROM tables JOIN pg_publication_tables ON format('%I.%I', schemaname, tablename) = tables.oid::text WHERE pubname <> 'twoshape'
