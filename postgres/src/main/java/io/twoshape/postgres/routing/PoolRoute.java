@@ -5,6 +5,7 @@ import io.twoshape.core.epoch.Promotions;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class PoolRoute {
 
   private final String pool;
   private final Pooler pooler;
-  private final Function<Site, PoolLine> getLine;
+  private final Map<Site, PoolLine> linesBySite;
   private final Function<Site, Duty> getDuty;
   private final Map<Site, String> failuresBySite = new EnumMap<>(Site.class);
 
@@ -38,20 +39,20 @@ final class PoolRoute {
   private boolean mayHaveMoved;
 
   /**
-   * Both functions take the primary site.
+   * The keys of {@code linesBySite} and the argument of {@code getDuty} are primary sites.
    *
    * @param mayHaveMoved whether an earlier router has left the pool at site B
    */
   PoolRoute(
       String pool,
       Pooler pooler,
-      Function<Site, PoolLine> getLine,
+      Map<Site, PoolLine> linesBySite,
       Function<Site, Duty> getDuty,
       boolean mayHaveMoved) {
     this.mayHaveMoved = mayHaveMoved;
     this.pool = pool;
     this.pooler = pooler;
-    this.getLine = getLine;
+    this.linesBySite = linesBySite;
     this.getDuty = getDuty;
     pooler.setPauseTimeout(pool, PAUSE_TIMEOUT);
   }
@@ -91,7 +92,11 @@ final class PoolRoute {
         // Requests to a silent site would keep the pool's connections until TCP times out.
         pooler.killPool(pool);
       }
-      pooler.routePool(pool, getLine.apply(reporter), reportedEpoch);
+      PoolLine closedLine = linesBySite.get(reporter.getOther());
+      if (closedLine != null && getDuty.apply(reporter) == Duty.FRONT) {
+        pooler.setClosedLine(pool, closedLine);
+      }
+      pooler.routePool(pool, Objects.requireNonNull(linesBySite.get(reporter)), reportedEpoch);
       if (reporter != site || sealed) {
         LOG.info("epoch {}: pool {} uses site {}", reportedEpoch, pool, reporter);
       }

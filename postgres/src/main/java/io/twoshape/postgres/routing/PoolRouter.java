@@ -172,7 +172,7 @@ public final class PoolRouter implements AutoCloseable {
     return new PoolRoute(
         tier.getPoolName(shard),
         pooler,
-        site -> tier.createLine(shard, site),
+        Maps.toMap(shard.listSites(), site -> tier.createLine(shard, site)),
         tier::getDuty,
         shard.listSites().contains(Site.B) && ledToSite(shard, Site.B, pooler, tier));
   }

@@ -54,6 +54,7 @@ final class Pooler implements AutoCloseable {
   private final PoolFile file;
   private final Map<String, PoolTarget> targets = new ConcurrentHashMap<>();
   private final Map<String, Duration> pauseTimeoutsByPool = new ConcurrentHashMap<>();
+  private final Map<String, PoolLine> closedLinesByPool = new ConcurrentHashMap<>();
   private final PauseBatch batch = new PauseBatch();
   private final List<PoolerProcess> processes = new CopyOnWriteArrayList<>();
   private final Semaphore wakeUps = new Semaphore(0);
@@ -137,6 +138,11 @@ final class Pooler implements AutoCloseable {
   /** A pause of {@code pool} ends after {@code timeout}, even if it has no new route. */
   void setPauseTimeout(String pool, Duration timeout) {
     pauseTimeoutsByPool.put(pool, timeout);
+  }
+
+  /** If {@code pool} is switched away from {@code line}, no request there can still succeed. */
+  void setClosedLine(String pool, PoolLine line) {
+    closedLinesByPool.put(pool, line);
   }
 
   boolean hasPausedTarget() {
@@ -339,6 +345,7 @@ final class Pooler implements AutoCloseable {
                 file,
                 targets,
                 new PauseExpiry(targets, pauseTimeoutsByPool),
+                new StuckConnections(console, closedLinesByPool),
                 batch,
                 wakeUps::release);
         processes.add(process);

@@ -44,6 +44,9 @@ final class PoolerConsole implements AutoCloseable {
   /** The pools in which a server connection is logging in, and those in which one is in use. */
   record Activity(Set<String> poolsWithLogin, Set<String> busyPools) {}
 
+  /** A row of SHOW SERVERS. It is obsolete once a RELOAD has changed its pool's line. */
+  record ServerConnection(String pool, String id, boolean isObsolete) {}
+
   /** PgBouncer disconnects a console whose command crosses the end of pkt_buf, of 4,096 bytes. */
   private static final int PACKET_BYTES_MAX = 4000;
 
@@ -125,6 +128,20 @@ final class PoolerConsole implements AutoCloseable {
                 row.getInt("sv_active") + row.getInt("sv_idle") + row.getInt("sv_used"),
                 row.getInt("cl_active") + row.getInt("cl_waiting"),
                 Duration.ofSeconds(row.getLong("maxwait"), 1000 * row.getLong("maxwait_us"))));
+  }
+
+  List<ServerConnection> listServerConnections() {
+    return session.queryRows(
+        "SHOW SERVERS",
+        row ->
+            new ServerConnection(
+                row.getString("database"),
+                String.join(
+                    " ",
+                    row.getString("local_port"),
+                    row.getString("connect_time"),
+                    row.getString("ptr")),
+                row.getInt("close_needed") != 0));
   }
 
   void writeSetting(String name, String value) {

@@ -61,6 +61,7 @@ final class PoolerProcess implements AutoCloseable {
   private final PoolerConsole console;
   private final boolean awaitsClients;
   private final PauseExpiry expiry;
+  private final StuckConnections stuckConnections;
   private final Set<String> consoleIds;
   private final PoolFile file;
   private final Map<String, PoolTarget> targets;
@@ -100,11 +101,13 @@ final class PoolerProcess implements AutoCloseable {
       PoolFile file,
       Map<String, PoolTarget> targets,
       PauseExpiry expiry,
+      StuckConnections stuckConnections,
       PauseBatch batch,
       Runnable onLost) {
     this.console = console;
     awaitsClients = console.readMinorVersion() >= FIRST_RELEASE_THAT_AWAITS_CLIENTS;
     this.expiry = expiry;
+    this.stuckConnections = stuckConnections;
     this.consoleIds = consoleIds;
     this.file = file;
     this.targets = targets;
@@ -242,6 +245,11 @@ final class PoolerProcess implements AutoCloseable {
     if (held.isEmpty()) {
       poolMinimum.restoreValue();
       connectionLimit.restoreValue();
+      for (String pool : Sets.intersection(stuckConnections.takeStuckPools(), routed.keySet())) {
+        LOG.warn("disconnecting pool {}, whose requests to the closed site get no answer", pool);
+        console.killPool(pool);
+        console.resumePools(Set.of(pool));
+      }
       for (String pool : Set.copyOf(Sets.intersection(pendingReconnects, states.keySet()))) {
         console.reconnectPool(pool);
         pendingReconnects.remove(pool);
@@ -305,6 +313,7 @@ final class PoolerProcess implements AutoCloseable {
                     fileFailure.isEmpty()
                         && isPaused(states, pool)
                         && !Objects.equals(routed.get(pool), reloadedTargets.get(pool))));
+    stuckConnections.recordConnections(routed.keySet(), states);
     reloadError = console.reloadConfiguration(resumedPools);
     reloadedTargets.putAll(routed);
     Map<String, PoolState> newStates = console.readPoolStates();

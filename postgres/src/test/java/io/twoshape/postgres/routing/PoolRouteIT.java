@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.TestPooler;
 import io.twoshape.postgres.TestServer;
@@ -27,7 +28,9 @@ final class PoolRouteIT {
       new PoolRoute(
           "shard0",
           processes,
-          site -> PoolLine.createForDatabase(server.createUrl(site.toString(), "app")),
+          Maps.toMap(
+              List.of(Site.values()),
+              site -> PoolLine.createForDatabase(server.createUrl(site.toString(), "app"))),
           _ -> Duty.FRONT,
           /* mayHaveMoved= */ false);
 

@@ -138,6 +138,35 @@ final class PoolerIT {
     assertThat(isPaused(connectConsole(second))).isTrue();
   }
 
+  /** No seal ends these transactions, as none does behind a silent host or a frozen PgBouncer. */
+  @Test
+  void switchEndsTheConnectionsThatRemainAtTheClosedSite() throws Exception {
+    startWithSettings("");
+    pooler.addFixedPools(Map.of("other", PoolLine.createForDatabase(source)));
+    SqlSession other =
+        SqlSession.createWithoutSettings(pgbouncer.createUrl("other", "app"), TIMEOUT);
+    sessions.add(other);
+    other.execute("BEGIN");
+    pooler.routePool("other", PoolLine.createForDatabase(target), epoch);
+    connectClient().execute("BEGIN");
+
+    // This route has never seen site A open, like that of a router that has just restarted.
+    new PoolRoute(
+            POOL,
+            pooler,
+            Map.of(
+                Site.A, PoolLine.createForDatabase(source),
+                Site.B, PoolLine.createForDatabase(target)),
+            _ -> Duty.FRONT,
+            /* mayHaveMoved= */ false)
+        .followDatabase(Site.B, ++epoch, true);
+    SqlSession console = connectConsole();
+    waitUntil(() -> countPoolConnections(console, "sv_active") == 0 && !isPaused(console));
+    assertThat(queryDatabase(other))
+        .as("a transaction whose pool has a new line, but no closed site")
+        .isEqualTo(source.database());
+  }
+
   @Test
   void pauseEndsAfterItsTimeoutAndRestoresTheSettings() throws Exception {
     startWithSettings("min_pool_size = 1");
