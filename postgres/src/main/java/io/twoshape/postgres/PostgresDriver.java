@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -300,7 +301,21 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
         .flatMap(controller -> controller.findLogConflict().stream())
         .findFirst()
         .map(conflict -> List.of(new Gate("control-log", false, conflict)))
-        .orElseGet(() -> new ShardGates(reports).listGates(query));
+        .orElseGet(
+            () ->
+                Stream.concat(
+                        new ShardGates(reports).listGates(query).stream(),
+                        findLoginGate(query).stream())
+                    .toList());
+  }
+
+  /** The control voters follow the primary. A rollback returns them to nodes that have led. */
+  private Optional<Gate> findLoginGate(GateQuery query) {
+    return query.to().sealed() && query.transition() instanceof Transition.Advance
+        ? workers
+            .findLoginFailure(query.from().primarySite().getOther())
+            .map(reason -> new Gate("control-login", false, reason))
+        : Optional.empty();
   }
 
   /** Makes the step's gates wait for inspections that begin now. */

@@ -4,13 +4,16 @@ import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseProbe.Database;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.postgres.work.WorkAssignment;
 import io.twoshape.postgres.work.WorkReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,7 +35,7 @@ final class Dispatcher {
 
   private static final int NO_WORKER = -1;
 
-  private record Answer(long pingId, long sequence, List<Database> unreachable) {}
+  private record Answer(long pingId, long sequence, List<Database> unreachable, List<Database> failedLogins) {}
 
   private final class Job implements ShardWork {
     final int shard;
@@ -136,7 +139,7 @@ final class Dispatcher {
       return;
     }
     answersByWorkerId.put(
-        workerId, new Answer(message.pingId(), message.sequence(), message.unreachable()));
+        workerId, new Answer(message.pingId(), message.sequence(), message.unreachable(), message.failedLogins()));
     // A restarted worker has lost the assignments that it had confirmed.
     jobs.stream().filter(job -> job.workerId == workerId).forEach(job -> job.confirmedRevision = 0);
     for (WorkerMessage.JobReport reported : message.jobs()) {
@@ -153,6 +156,28 @@ final class Dispatcher {
     if (last == null && answersByWorkerId.keySet().containsAll(link.getSitesByNodeId().keySet())) {
       placeJobs();
     }
+  }
+
+  /** Says that no majority of the nodes at {@code site} logs in wherever this node does. */
+  Optional<String> findLoginFailure(Site site) {
+    Map<Integer, Site> nodes = Maps.filterValues(link.getSitesByNodeId(), site::equals);
+    List<String> failures = new ArrayList<>();
+    answersByWorkerId.forEach(
+        (nodeId, answer) ->
+            answer.failedLogins().stream()
+                .filter(isReachable)
+                .findFirst()
+                .filter(_ -> nodes.containsKey(nodeId) && nodeId != link.getNodeId())
+                .ifPresent(
+                    database ->
+                        failures.add(
+                            "node %s cannot log in to shard %s at site %s"
+                                .formatted(nodeId, database.shard(), database.site()))));
+    return failures.isEmpty() || 2 * failures.size() < nodes.size()
+        ? Optional.empty()
+        : Optional.of(
+            "the control nodes of site %s will steer the databases, but %s; correct their password file, pg_hba.conf or route"
+                .formatted(site, String.join(", and ", failures)));
   }
 
   private void onTick() {
@@ -201,10 +226,20 @@ final class Dispatcher {
 
   private void sendPings() {
     pingId++;
-    for (int workerId : link.getSitesByNodeId().keySet()) {
+    Epoch current = epoch.get();
+    Map<Integer, Site> sitesByNodeId = link.getSitesByNodeId();
+    for (int workerId : sitesByNodeId.keySet()) {
       List<Long> jobNumbers =
           jobs.stream().filter(job -> job.workerId == workerId).map(job -> job.number).toList();
-      link.sendMessage(workerId, new WorkerMessage.Ping(term, pingId, lastJobNumber, jobNumbers));
+      // A login must not compete with the clients of a write pause.
+      boolean checksLogins =
+          current.replicating()
+              && !current.sealed()
+              && current.phase().compareTo(Phase.SITE_CUTOVER) < 0
+              && workerId != link.getNodeId()
+              && sitesByNodeId.get(workerId) != current.primarySite();
+      link.sendMessage(
+          workerId, new WorkerMessage.Ping(term, pingId, lastJobNumber, jobNumbers, checksLogins));
     }
   }
 }

@@ -51,10 +51,11 @@ final class Worker {
   private final List<Shard> shards;
   private final Map<Integer, Job> jobsByShard = new HashMap<>();
   private final PostgresProbe probe;
+  private final LoginChecker loginChecker;
   private List<Database> unreachable = List.of();
   private long term;
   private int leaderId;
-  private WorkerMessage.Ping lastPing = new WorkerMessage.Ping(0, 0, 0, List.of());
+  private WorkerMessage.Ping lastPing = new WorkerMessage.Ping(0, 0, 0, List.of(), false);
   private long lastPingNanos;
   private long sequence;
   private boolean isReportScheduled;
@@ -65,6 +66,14 @@ final class Worker {
     this.shards = shards;
     loop.scheduleRepeating(Dispatcher.PING_INTERVAL, this::checkLeader);
     probe = new PostgresProbe(loop, shards);
+    loginChecker =
+        new LoginChecker(
+            loop,
+            probe,
+            shards.stream()
+                .flatMap(
+                    shard -> shard.listSites().stream().map(site -> new Database(site, shard.index())))
+                .toList());
     loop.scheduleRepeating(PROBE_INTERVAL, this::probeDatabases);
   }
 
@@ -75,6 +84,9 @@ final class Worker {
     lastPing = ping;
     lastPingNanos = loop.nanoTime();
     stopJobs(job -> isRevoked(job.number));
+    if (ping.checksLogins()) {
+      loginChecker.probeIfDue();
+    }
     sendReports();
   }
 
@@ -108,7 +120,7 @@ final class Worker {
       stopJobs(_ -> true);
       term = message.term();
       leaderId = senderId;
-      lastPing = new WorkerMessage.Ping(term, 0, 0, List.of());
+      lastPing = new WorkerMessage.Ping(term, 0, 0, List.of(), false);
       lastPingNanos = loop.nanoTime();
     }
     return message.term() == term;
@@ -168,6 +180,6 @@ final class Worker {
             .toList();
     link.sendMessage(
         leaderId,
-        new WorkerMessage.Reports(term, lastPing.pingId(), ++sequence, reports, unreachable));
+        new WorkerMessage.Reports(term, lastPing.pingId(), ++sequence, reports, unreachable, loginChecker.listFailures()));
   }
 }

@@ -31,9 +31,13 @@ sealed interface WorkerMessage {
   record Assign(long term, int shard, long jobNumber, long revision, WorkAssignment assignment)
       implements WorkerMessage {}
 
-  /** Ends the worker's jobs up to {@code lastJobNumber} that are not in {@code jobNumbers}. */
+  /**
+   * Ends the worker's jobs up to {@code lastJobNumber} that are not in {@code jobNumbers}.
+   *
+   * @param checksLogins whether a cutover may make the worker's node the leader
+   */
   @Tag(2)
-  record Ping(long term, long pingId, long lastJobNumber, List<Long> jobNumbers)
+  record Ping(long term, long pingId, long lastJobNumber, List<Long> jobNumbers, boolean checksLogins)
       implements WorkerMessage {}
 
   /** Ends the statements that may be waiting on a dead connection. */
@@ -45,10 +49,11 @@ sealed interface WorkerMessage {
    * across the worker's restart.
    *
    * @param unreachable the databases to which the worker cannot connect
+   * @param failedLogins the result of its {@link LoginChecker}
    */
   @Tag(4)
   record Reports(
-      long term, long pingId, long sequence, List<JobReport> jobs, List<Database> unreachable)
+      long term, long pingId, long sequence, List<JobReport> jobs, List<Database> unreachable, List<Database> failedLogins)
       implements WorkerMessage {}
 
   record JobReport(int shard, long jobNumber, long revision, WorkReport report) {}

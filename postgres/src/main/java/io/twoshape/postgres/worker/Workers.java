@@ -1,11 +1,13 @@
 package io.twoshape.postgres.worker;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ControlPeers;
 import io.twoshape.core.driver.DatabaseProbe.Database;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.postgres.term.Shard;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,6 +37,11 @@ public final class Workers {
       long term, Supplier<Epoch> epoch, Predicate<Database> isReachable) {
     dispatcher = new Dispatcher(loop, link, term, shardCount, epoch, isReachable);
     return dispatcher::getWork;
+  }
+
+  /** Returns why the control nodes of {@code site} could not steer the databases. */
+  public Optional<String> findLoginFailure(Site site) {
+    return Optional.ofNullable(dispatcher).flatMap(current -> current.findLoginFailure(site));
   }
 
   public void endTerm() {

@@ -1,0 +1,54 @@
+package io.twoshape.postgres.worker;
+
+import io.twoshape.core.driver.DatabaseProbe;
+import io.twoshape.core.driver.DatabaseProbe.Database;
+import io.twoshape.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Finds out whether this node could steer the databases, before a cutover makes it a voter. It is
+ * used on the event loop.
+ */
+final class LoginChecker {
+  private static final Duration SUCCESS_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration FAILURE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+  private final EventLoop loop;
+  private final DatabaseProbe probe;
+  private final List<Database> databases;
+  private List<Database> lastFailures = List.of();
+  private List<Database> repeatedFailures = List.of();
+  private boolean isProbing;
+  private long nextProbeNanos;
+
+  LoginChecker(EventLoop loop, DatabaseProbe probe, List<Database> databases) {
+    this.loop = loop;
+    this.probe = probe;
+    this.databases = databases;
+    nextProbeNanos = loop.nanoTime();
+  }
+
+  /** Returns the databases at which the last two logins have failed. */
+  List<Database> listFailures() {
+    return repeatedFailures;
+  }
+
+  void probeIfDue() {
+    if (isProbing || loop.nanoTime() - nextProbeNanos < 0) {
+      return;
+    }
+    isProbing = true;
+    probe.findUnreachable(
+        databases,
+        TIMEOUT,
+        failures -> {
+          isProbing = false;
+          repeatedFailures = failures.stream().filter(lastFailures::contains).toList();
+          lastFailures = failures;
+          nextProbeNanos =
+              loop.nanoTime() + (failures.isEmpty() ? SUCCESS_INTERVAL : FAILURE_INTERVAL).toNanos();
+        });
+  }
+}
