@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.SqlSession;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +124,20 @@ final class ConnectionFormsIT {
   }
 
   @Test
+  void clientCertificateWithAnEllipticCurveKeyAuthenticates() throws Exception {
+    server.requireTls("all app 127.0.0.1/32 cert");
+    server.runProgram(
+        "openssl",
+        "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout ec.key -out ec.crt -subj /O=shop/CN=app -CA app.crt -CAkey app.key"
+            .split(" "));
+    assertBothClientsRead(
+        "postgresql://app@127.0.0.1:%s/postgres?sslmode=require&sslcert=%2$s/ec.crt&sslkey=%2$s/ec.key"
+            .formatted(server.port, server.directory),
+        "SELECT client_dn FROM pg_stat_ssl WHERE pid = pg_backend_pid()",
+        "/O=shop/CN=app");
+  }
+
+  @Test
   void databaseMovesOverVerifiedTls(@TempDir Path controlDirectory) throws Exception {
     try (TestServer target = TestServer.create()) {
       server.requireTls("all all 127.0.0.1/32 scram-sha-256");
@@ -172,7 +188,7 @@ final class ConnectionFormsIT {
           REVOKE SET ON PARAMETER session_replication_role FROM twoshape
           """);
       String plan = "{name: move, target_site: b, waive: [{check: event-trigger-privilege}]}";
-      String remedy = "GRANT SET ON PARAMETER session_replication_role TO twoshape";
+      String remedy = "GRANT SET ON PARAMETER session_replication_role TO \"twoshape\"";
       assertThat(shard.inspectPlan(plan).blockers()).singleElement().asString().contains(remedy);
 
       move.runSql(Site.A, "admin", remedy);
@@ -196,6 +212,35 @@ final class ConnectionFormsIT {
             .singleElement()
             .asString()
             .contains("[subscription-connection] shard 0 at site b", "is that server itself");
+      }
+    }
+  }
+
+  @Test
+  void subscriberThatHasReachedAnotherServerIsReported() throws Exception {
+    try (TestServer target = TestServer.create()) {
+      // The check does not recognize this spelling of the target's own address.
+      Map<String, String> parameters =
+          new ConcurrentHashMap<>(
+              Map.of(
+                  "subscription_host",
+                  "127.1",
+                  "subscription_port",
+                  Integer.toString(target.port)));
+      server.setUrlParameters(parameters);
+      try (MoveFixture move = new MoveFixture(new DrivenShard(server, target))) {
+        DrivenShard shard = move.shard();
+        shard.createTables(MoveFixture.NOTES);
+        move.runSql(Site.B, "admin", "CREATE DATABASE " + move.getDatabase(Site.A));
+        shard.startMigration(MoveFixture.PLAN);
+        move.awaitProblem("has reached another server");
+
+        move.endTerm();
+        parameters.clear();
+        shard.startNextTerm();
+        move.recopyStandby(false);
+
+        shard.advanceTo(Phase.SITE_CUTOVER);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.twoshape.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.twoshape.cli.Installation;
 import io.twoshape.cli.support.CommandRun;
 import io.twoshape.cli.support.PartitionProxy;
 import io.twoshape.cli.support.PostgresCluster;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,55 @@ final class PostgresConnectionsIT {
   }
 
   @Test
+  void nameAndPasswordThatAreNotAsciiWorkInLocaleC() throws IOException {
+    runAsAdmin(serverA, "CREATE DATABASE bücher OWNER owner");
+    runAsAdmin(serverB, "CREATE DATABASE bücher OWNER owner");
+    servers.forEach(server -> runAsAdmin(server, "ALTER ROLE twoshape PASSWORD 'pässwort'"));
+    Path passwordFile = writeSecretFile("pgpass", "*:*:*:twoshape:pässwort");
+    ProcessBuilder launcher =
+        new ProcessBuilder(
+            Installation.resolvePath("cli/src/dist/bin/twoshape").toString(),
+            "plan",
+            "check",
+            plan.toString(),
+            "--database=" + formatUrl(serverA).replace("/shop", "/b%C3%BCcher"),
+            "--target-database=" + formatUrl(serverB).replace("/shop", "/b%C3%BCcher"));
+    launcher
+        .environment()
+        .putAll(
+            Map.of(
+                "LC_ALL", "C",
+                "PGPASSWORD", "",
+                "PGPASSFILE", passwordFile.toString(),
+                "JAVA_HOME", System.getProperty("java.home"),
+                "TWOSHAPE_LIB", root.toString(),
+                "TWOSHAPE_CLASSPATH", System.getProperty("java.class.path")));
+
+    CommandRun.runProcess(launcher).assertExitStatus(0);
+  }
+
+  @Test
+  void cutoverWaitsUntilTheTargetsControlNodeCanLogIn() throws IOException {
+    Path passwordFile = writeSecretFile("pgpass", "*:*:*:twoshape:outdated");
+    startCluster("", Map.of("PGPASSWORD", "", "PGPASSFILE", passwordFile.toString()));
+    runCommand("migrate start " + plan, Map.of(), 0);
+    runCommand("migrate advance --to read-flip", Map.of(), 0);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> runCommand("migrate status", Map.of(), 0).contains("node 2 cannot log in"));
+
+    var _ =
+        writeSecretFile("pgpass", "*:*:*:twoshape:" + TestServer.PASSWORD.replace("\\", "\\\\"));
+
+    runCommand("migrate advance --to site-cutover", Map.of(), 0);
+  }
+
+  private Path writeSecretFile(String name, String text) throws IOException {
+    return Files.setPosixFilePermissions(
+        Files.writeString(root.resolve(name), text), PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
   void moveWithFailingConnectionsRevealsNoPassword() throws Exception {
     for (TestServer server : servers) {
       runAsAdmin(server, "ALTER SYSTEM SET shared_preload_libraries = pg_stat_statements");
@@ -130,7 +181,7 @@ final class PostgresConnectionsIT {
   /** The creation of the first subscription hangs, is cancelled, and is terminated. */
   private void moveDatabase() throws IOException {
     int sourcePort = serverA.createUrl("shop", "twoshape").port();
-    startCluster("?subscription_port=" + proxy.addProxy(sourcePort));
+    startCluster("?subscription_port=" + proxy.addProxy(sourcePort), Map.of());
     try (SqlSession blocker =
         SqlSession.createWithoutSettings(serverA.createUrl("shop", "app"), Duration.ZERO)) {
       // The copy's slot waits for this transaction.
@@ -160,7 +211,8 @@ final class PostgresConnectionsIT {
     stopNodes();
   }
 
-  private void startCluster(String sourceQuery) throws IOException {
+  private void startCluster(String sourceQuery, Map<String, String> targetVariables)
+      throws IOException {
     String topology =
         """
         database: postgres
@@ -178,9 +230,10 @@ final class PostgresConnectionsIT {
         "cluster init " + Files.writeString(root.resolve("topology.yaml"), topology), Map.of(), 0);
     PostgresCluster cluster = new PostgresCluster(root);
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      ProcessBuilder builder = cluster.buildCommand("node run --id " + nodeId);
+      builder.environment().putAll(nodeId == 2 ? targetVariables : Map.of());
       nodes.add(
-          cluster
-              .buildCommand("node run --id " + nodeId)
+          builder
               .redirectErrorStream(true)
               .redirectOutput(root.resolve("node-" + nodeId + ".log").toFile())
               .start());

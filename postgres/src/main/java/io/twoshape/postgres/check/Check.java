@@ -258,6 +258,10 @@ public enum Check {
       ERROR,
       "pg_stat_statements would record the subscription's password, because role %1$s cannot suspend it",
       "run GRANT SET ON PARAMETER pg_stat_statements.track TO %1$s"),
+  EVENT_TRIGGER_PASSWORD(
+      ERROR,
+      "an event trigger could log the subscription's password, because role %1$s cannot skip it",
+      "run GRANT SET ON PARAMETER session_replication_role TO %1$s, or disable each trigger that fires on CREATE FUNCTION"),
   SUBSCRIPTION_CONNECTION(
       ERROR,
       "its server cannot subscribe to %1$s: %2$s",

@@ -50,9 +50,26 @@ public final class StreamMonitor extends Reconciler {
       return IDLE_DELAY;
     }
     if (DriverSchema.isCreated(getSession(site))) {
-      readSample().ifPresent(sample -> checkProgress(sample, orders.epoch()));
+      readSample()
+          .ifPresentOrElse(sample -> checkProgress(sample, orders.epoch()), this::requireTables);
     }
     return INTERVAL;
+  }
+
+  /** A publisher always has the driver's own tables. A dump's subscription is disabled. */
+  private void requireTables() {
+    if (getSession(site)
+        .queryBoolean(
+            """
+            SELECT EXISTS (
+              SELECT FROM pg_subscription AS own JOIN pg_database ON pg_database.oid = subdbid
+              WHERE subname = 'twoshape' AND datname = current_database() AND subenabled
+                AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubid = own.oid))
+            """)) {
+      throw new DatabaseException(
+          "the stream from site %s has no table, because this server has reached another server under that site's address; add the right subscription_host to that site's URL and restart the control nodes; then, %s"
+              .formatted(site.getOther(), MoveChecks.NEW_COPY));
+    }
   }
 
   private void checkProgress(Sample sample, Epoch epoch) {
@@ -76,7 +93,7 @@ public final class StreamMonitor extends Reconciler {
           StandbyObserver.findFailedStep(getSession(site))
                   .orElse(
                       stream
-                          + " keeps failing to apply a change; correct the error that this server's log shows: run any DDL that this site lacks, or undo DDL that ran here too early until the earlier writes have arrived")
+                          + " keeps failing to apply a change; correct the error that this server's log shows: run any DDL that this site lacks, undo DDL that ran here too early until the earlier writes have arrived, or, after an 'invalid memory alloc request size', delete that value and run ALTER SUBSCRIPTION twoshape SET (binary = true) here until the stream has caught up")
               + ", or, "
               + MoveChecks.NEW_COPY);
     }

@@ -18,11 +18,10 @@ import java.util.function.Function;
 /** The definition of the subscription through which the other site reads site {@code publisher}. */
 record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sessions) {
   /**
-   * A failed connection, one that the publisher accepts without its password, a timeout, a missing
-   * privilege, and an event trigger.
+   * A failed connection, one that the publisher accepts without its password, a timeout, and a
+   * missing privilege.
    */
-  private static final Set<String> CONNECTION_STATES =
-      Set.of("08006", "2F003", "57014", "42501", SecretStatement.WOULD_FIRE_TRIGGER);
+  private static final Set<String> CONNECTION_STATES = Set.of("08006", "2F003", "57014", "42501");
 
   private static final String START_TIME_QUERY =
       "SELECT extract(epoch FROM pg_postmaster_start_time())";
@@ -114,6 +113,10 @@ record Subscription(Shard shard, Site publisher, Function<Site, SqlSession> sess
       return Optional.of(
           Check.STATEMENT_TRACKING_PRIVILEGE.createFinding(
               Sql.quoteName(subscriber.getUrl().user())));
+    }
+    if (failure.sqlState().equals(SecretStatement.WOULD_FIRE_TRIGGER)) {
+      return Optional.of(
+          Check.EVENT_TRIGGER_PASSWORD.createFinding(Sql.quoteName(subscriber.getUrl().user())));
     }
     return CONNECTION_STATES.contains(failure.sqlState())
         ? Optional.of(

@@ -2,8 +2,14 @@ package io.twoshape.postgres.sql;
 
 import com.google.common.base.Strings;
 import io.twoshape.server.config.ConfigurationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -101,6 +107,31 @@ record ClientEnvironment(Map<String, String> variables) {
       }
       properties.put("sslrootcert", rootFile);
       properties.replace("sslmode", "require", "verify-ca");
+    }
+  }
+
+  /** Makes pgJDBC's {@code properties} present the client certificate that libpq would. */
+  void applyClientCertificate(Map<String, String> properties) {
+    String certificateFile =
+        properties.getOrDefault(
+            "sslcert", resolveHomeFile(".postgresql/postgresql.crt").toString());
+    String keyFile =
+        properties.getOrDefault("sslkey", resolveHomeFile(".postgresql/postgresql.key").toString());
+    if (!Files.exists(Path.of(certificateFile))) {
+      return;
+    }
+    try (InputStream input = Files.newInputStream(Path.of(certificateFile))) {
+      // A default key that pgJDBC cannot read would also fail a login that needs no certificate.
+      if (Files.readString(Path.of(keyFile), StandardCharsets.ISO_8859_1)
+          .contains("BEGIN PRIVATE KEY")) {
+        Certificate certificate =
+            CertificateFactory.getInstance("X.509").generateCertificate(input);
+        properties.put("pemKeyAlgorithm", certificate.getPublicKey().getAlgorithm());
+        properties.put("sslcert", certificateFile);
+        properties.put("sslkey", keyFile);
+      }
+    } catch (IOException | CertificateException e) {
+      // pgJDBC reports a file that the URL names, if the server asks for a certificate.
     }
   }
 

@@ -160,8 +160,9 @@ public record DatabaseUrl(
 
   private Map<String, String> getSubscriberSettings(Address primary) {
     Map<String, String> values = getClientSettings();
-    if (!parameters.containsKey("subscription_host")
-        && !parameters.containsKey("subscription_port")) {
+    // A list replaces the URL's list item by item.
+    if (!parameters.getOrDefault("subscription_host", "").contains(",")
+        && !parameters.getOrDefault("subscription_port", "").contains(",")) {
       values.putAll(selectAddress(primary).getClientSettings());
     }
     Maps.filterKeys(parameters, SUBSCRIPTION_NAMES::contains)
@@ -236,6 +237,7 @@ public record DatabaseUrl(
       properties.put("sslmode", "verify-full");
     } else {
       ClientEnvironment.CURRENT.applyRootCertificate(properties);
+      ClientEnvironment.CURRENT.applyClientCertificate(properties);
     }
     return properties;
   }

@@ -35,7 +35,8 @@ final class Dispatcher {
 
   private static final int NO_WORKER = -1;
 
-  private record Answer(long pingId, long sequence, List<Database> unreachable, List<Database> failedLogins) {}
+  private record Answer(
+      long pingId, long sequence, List<Database> unreachable, List<Database> failedLogins) {}
 
   private final class Job implements ShardWork {
     final int shard;
@@ -139,7 +140,9 @@ final class Dispatcher {
       return;
     }
     answersByWorkerId.put(
-        workerId, new Answer(message.pingId(), message.sequence(), message.unreachable(), message.failedLogins()));
+        workerId,
+        new Answer(
+            message.pingId(), message.sequence(), message.unreachable(), message.failedLogins()));
     // A restarted worker has lost the assignments that it had confirmed.
     jobs.stream().filter(job -> job.workerId == workerId).forEach(job -> job.confirmedRevision = 0);
     for (WorkerMessage.JobReport reported : message.jobs()) {

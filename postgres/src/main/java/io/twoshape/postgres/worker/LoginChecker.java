@@ -48,7 +48,8 @@ final class LoginChecker {
           repeatedFailures = failures.stream().filter(lastFailures::contains).toList();
           lastFailures = failures;
           nextProbeNanos =
-              loop.nanoTime() + (failures.isEmpty() ? SUCCESS_INTERVAL : FAILURE_INTERVAL).toNanos();
+              loop.nanoTime()
+                  + (failures.isEmpty() ? SUCCESS_INTERVAL : FAILURE_INTERVAL).toNanos();
         });
   }
 }

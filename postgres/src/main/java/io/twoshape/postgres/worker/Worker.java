@@ -72,7 +72,8 @@ final class Worker {
             probe,
             shards.stream()
                 .flatMap(
-                    shard -> shard.listSites().stream().map(site -> new Database(site, shard.index())))
+                    shard ->
+                        shard.listSites().stream().map(site -> new Database(site, shard.index())))
                 .toList());
     loop.scheduleRepeating(PROBE_INTERVAL, this::probeDatabases);
   }
@@ -180,6 +181,12 @@ final class Worker {
             .toList();
     link.sendMessage(
         leaderId,
-        new WorkerMessage.Reports(term, lastPing.pingId(), ++sequence, reports, unreachable, loginChecker.listFailures()));
+        new WorkerMessage.Reports(
+            term,
+            lastPing.pingId(),
+            ++sequence,
+            reports,
+            unreachable,
+            loginChecker.listFailures()));
   }
 }

@@ -37,7 +37,8 @@ sealed interface WorkerMessage {
    * @param checksLogins whether a cutover may make the worker's node the leader
    */
   @Tag(2)
-  record Ping(long term, long pingId, long lastJobNumber, List<Long> jobNumbers, boolean checksLogins)
+  record Ping(
+      long term, long pingId, long lastJobNumber, List<Long> jobNumbers, boolean checksLogins)
       implements WorkerMessage {}
 
   /** Ends the statements that may be waiting on a dead connection. */
@@ -53,7 +54,12 @@ sealed interface WorkerMessage {
    */
   @Tag(4)
   record Reports(
-      long term, long pingId, long sequence, List<JobReport> jobs, List<Database> unreachable, List<Database> failedLogins)
+      long term,
+      long pingId,
+      long sequence,
+      List<JobReport> jobs,
+      List<Database> unreachable,
+      List<Database> failedLogins)
       implements WorkerMessage {}
 
   record JobReport(int shard, long jobNumber, long revision, WorkReport report) {}

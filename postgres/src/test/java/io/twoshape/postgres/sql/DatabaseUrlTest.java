@@ -43,6 +43,19 @@ final class DatabaseUrlTest {
         .contains("host='b'", "port='2'", "target_session_attrs='primary'");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "subscription_host=c | [c:2]",
+        "subscription_port=3 | [b:3]",
+        "subscription_host=c,d | [c:1, d:2]"
+      })
+  void subscriptionParameterCombinesWithSeveralHosts(String parameter, String expected) {
+    DatabaseUrl url = DatabaseUrl.parse("postgresql://u@a:1,b:2/d?" + parameter, Map.of());
+    assertThat(url.listSubscriberAddresses(url.addresses().getLast())).hasToString(expected);
+  }
+
   @Test
   void environmentSuppliesTheParametersThatTheUrlLacks() {
     Map<String, String> environment =
