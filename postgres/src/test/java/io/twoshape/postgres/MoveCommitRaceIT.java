@@ -84,7 +84,6 @@ final class MoveCommitRaceIT {
   }
 
   @Test
-  @ExpectedFailure("the rows of a commit whose error is")
   void commitAfterSetConstraintsInReadOnlyModeAppliesOnlyIfItIsAnswered() throws Exception {
     assertCommitAppliesOnlyIfAnswered(
         "INSERT INTO notes VALUES (11); SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE",
@@ -92,11 +91,53 @@ final class MoveCommitRaceIT {
   }
 
   @Test
-  @ExpectedFailure("the locks that would block a seal before the commit")
   void triggerThatDefersConstraintsDoesNotBlockASeal() throws Exception {
     assertCommitAppliesOnlyIfAnswered(
         "INSERT INTO checks VALUES (1); RESET ALL; INSERT INTO notes VALUES (12); SET CONSTRAINTS ALL IMMEDIATE",
         "COMMIT");
+  }
+
+  @Test
+  void readOnlyCommitThatResemblesSetConstraintsAppliesOnlyIfItIsAnswered() throws Exception {
+    assertCommitAppliesOnlyIfAnswered(
+        "INSERT INTO notes VALUES (13); SET TRANSACTION READ ONLY", "COMMIT /* constraints */");
+  }
+
+  @Test
+  void commitAfterARolledBackSetConstraintsAppliesOnlyIfItIsAnswered() throws Exception {
+    assertCommitAppliesOnlyIfAnswered(
+        "INSERT INTO notes VALUES (14); SET TRANSACTION READ ONLY; SAVEPOINT first; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO first",
+        "COMMIT");
+  }
+
+  @Test
+  @ExpectedFailure("the rows of a commit whose error is")
+  void commitAfterCloseAllInReadOnlyModeAppliesOnlyIfItIsAnswered() throws Exception {
+    assertCommitAppliesOnlyIfAnswered(
+        "INSERT INTO notes VALUES (15); SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE; CLOSE ALL",
+        "COMMIT");
+  }
+
+  @Test
+  void procedureCommitsRepeatedlyAndKeepsAtMostOneCursor() {
+    try (SqlSession app = shard.connect(Site.A, "app", "public")) {
+      app.execute(
+          "DO $$ DECLARE i int; BEGIN FOR i IN SELECT generate_series(101, 120) LOOP INSERT INTO notes VALUES (i); COMMIT; END LOOP; END $$");
+      assertThat(app.queryLong("SELECT count(*) FROM notes WHERE id BETWEEN 101 AND 120"))
+          .isEqualTo(20);
+      assertThat(app.queryTexts("SELECT name FROM pg_cursors WHERE is_holdable"))
+          .hasSizeLessThan(2);
+    }
+  }
+
+  @Test
+  void prepareThatResemblesSetConstraintsSucceeds() {
+    try (SqlSession app = shard.connect(Site.A, "app", "public")) {
+      app.execute("BEGIN; INSERT INTO notes VALUES (16)");
+      app.execute("PREPARE TRANSACTION 'constraints'");
+      app.execute("COMMIT PREPARED 'constraints'");
+      assertThat(app.queryTexts("SELECT id FROM notes")).contains("16");
+    }
   }
 
   @ParameterizedTest

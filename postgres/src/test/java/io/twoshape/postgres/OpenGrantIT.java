@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A cutover beside an uncommitted GRANT on a database, by a session of another database. */
@@ -51,9 +53,33 @@ final class OpenGrantIT {
     }
   }
 
+  /** The driver may not signal a superuser, and no view shows the owner of a subtransaction. */
+  @ParameterizedTest
+  @CsvSource({"admin, %s", "owner, SAVEPOINT first; %s; RELEASE first"})
+  @ExpectedFailure("the target is open")
+  void grantThatCannotBeTerminatedDoesNotKeepTheTargetClosed(String role, String format) {
+    shard.commitTransition(MoveFixture.CUTOVER);
+    shard.awaitEpoch(Site.A);
+    shard.awaitEpoch(Site.B);
+    try (SqlSession _ = beginGrant(Site.B, role, format)) {
+      shard.commitTransition(new Transition.HandOver());
+      shard.waitUntil(
+          () ->
+              shard.hasEpoch(Site.B) || shard.listProblems().toString().contains("has run GRANT"));
+      assertThat(move.isOpen(Site.B)).as("the target is open").isTrue();
+    }
+  }
+
   private SqlSession beginGrant(Site site) {
-    SqlSession owner = shard.getServer(site).connect("postgres", "owner");
-    owner.execute("BEGIN; GRANT TEMPORARY ON DATABASE " + move.getDatabase(site) + " TO app");
-    return owner;
+    return beginGrant(site, "owner", "%s");
+  }
+
+  private SqlSession beginGrant(Site site, String role, String format) {
+    SqlSession session = shard.getServer(site).connect("postgres", role);
+    session.execute(
+        "BEGIN; "
+            + format.replace(
+                "%s", "GRANT TEMPORARY ON DATABASE " + move.getDatabase(site) + " TO app"));
+    return session;
   }
 }

@@ -16,6 +16,22 @@ BEGIN
   END IF;
 END $$;
 
+-- PostgreSQL runs a held cursor's query at the commit, whatever SET CONSTRAINTS says, and also in read-only mode.
+-- The cursor outlives its transaction, so the session's next call closes it.
+CREATE OR REPLACE FUNCTION twoshape.defer_commit_lock() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  own_name constant text := 'twoshape_commit_' || pg_current_xact_id();
+  old_name text;
+BEGIN
+  FOREACH old_name IN ARRAY ARRAY(SELECT name FROM pg_cursors WHERE name ^@ 'twoshape_commit_') LOOP
+    IF old_name = own_name THEN
+      RETURN;
+    END IF;
+    EXECUTE format('CLOSE %I', old_name);
+  END LOOP;
+  EXECUTE format('DECLARE %I NO SCROLL CURSOR WITH HOLD FOR SELECT pg_advisory_xact_lock_shared(%s, %s)', own_name, hashtext('twoshape'), pg_backend_pid());
+END $$;
+
 -- A seal signals only a session whose lock it holds, so no signal arrives inside a commit.
 CREATE OR REPLACE FUNCTION twoshape.lock_commit() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -30,14 +46,18 @@ BEGIN
   GET DIAGNOSTICS call_stack = PG_CONTEXT;
   -- SET CONSTRAINTS, in the query or in a function, fires this before the commit, and the early lock would block a seal.
   IF strpos(lower(current_query() COLLATE "C"), 'constraints') > 0 OR strpos(call_stack, chr(10)) > 0 THEN
-    IF current_setting('transaction_read_only')::boolean THEN
-      RETURN NULL;
+    IF NOT current_setting('transaction_read_only')::boolean THEN
+      -- A further marker fires at once only if SET CONSTRAINTS has made this trigger immediate.
+      PERFORM set_config('twoshape.last_marker', NEW.id::text, true);
+      INSERT INTO twoshape.commit_markers DEFAULT VALUES RETURNING id INTO probe_id;
+      IF current_setting('twoshape.fired_marker', true) = probe_id THEN
+        PERFORM twoshape.insert_commit_marker();
+        RETURN NULL;
+      END IF;
     END IF;
-    -- A further marker fires at once only if SET CONSTRAINTS has made this trigger immediate.
-    PERFORM set_config('twoshape.last_marker', NEW.id::text, true);
-    INSERT INTO twoshape.commit_markers DEFAULT VALUES RETURNING id INTO probe_id;
-    IF current_setting('twoshape.fired_marker', true) = probe_id THEN
-      PERFORM twoshape.insert_commit_marker();
+    -- This may still not be the commit. PREPARE TRANSACTION refuses a held cursor.
+    IF current_query() COLLATE "C" !~* 'prepare\s+transaction' THEN
+      PERFORM twoshape.defer_commit_lock();
       RETURN NULL;
     END IF;
   END IF;
