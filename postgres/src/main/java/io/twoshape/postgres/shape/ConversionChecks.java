@@ -18,6 +18,9 @@ public record ConversionChecks(ShapeLayout layout) {
   /** The oldest rows tend to come first, and a whole scan could take hours. */
   private static final int CHECKED_ROW_COUNT = 100_000;
 
+  /** Their rows take about 50 ms to check. */
+  private static final int LOCKED_ENTRY_COUNT_MAX = 10_000;
+
   /** Returns why contract could delete a value that the target shape lacks. */
   public List<String> listContractBlockers(SqlSession session) {
     return !layout.needsConversion()
@@ -81,8 +84,45 @@ public record ConversionChecks(ShapeLayout layout) {
         || session.queryBoolean("SELECT " + formatUnconvertedReason() + " IS NULL");
   }
 
+  /**
+   * Returns the part of the check that precedes the lock. The queue can be long, so a second pass
+   * reads what was queued during the first.
+   */
+  String formatDualShapePrecondition() {
+    return formatSnapshotRecording("first")
+        + formatCheck(formatUnconvertedReason())
+        + formatSnapshotRecording("second")
+        + formatCheck(formatUnconvertedReason(formatLaterEntries("first", Integer.MAX_VALUE - 1)));
+  }
+
+  /** A write that leaves its row unconverted adds an entry, so the earlier ones need no check. */
   String formatDualShapeCheck() {
-    return formatCheck(formatUnconvertedReason());
+    return formatCheck(
+        formatUnconvertedReason(formatLaterEntries("second", LOCKED_ENTRY_COUNT_MAX)));
+  }
+
+  private String formatSnapshotRecording(String pass) {
+    return "SELECT set_config(%s, pg_current_snapshot()::text, true);\n"
+        .formatted(formatSnapshotSetting(pass));
+  }
+
+  private String formatLaterEntries(String pass, int countMax) {
+    return "twoshape.list_later_entries(current_setting(%s)::pg_snapshot, %s) AS queue"
+        .formatted(formatSnapshotSetting(pass), countMax);
+  }
+
+  private String formatSnapshotSetting(String pass) {
+    return "'twoshape.%s_snapshot_%s'".formatted(pass, layout.table().id());
+  }
+
+  /** Under the lock, this spares {@link #formatContractCheck} the rows of a late bulk write. */
+  String formatRefinementCheck() {
+    return formatCheck(formatRefinementReason());
+  }
+
+  private String formatRefinementReason() {
+    return "(SELECT 'contract waits for the refinement of the last old-shape writes' FROM twoshape.queue WHERE failure IS NULL AND attempt = %s LIMIT 1)"
+        .formatted(layout.migration().attempt());
   }
 
   /**
@@ -92,8 +132,8 @@ public record ConversionChecks(ShapeLayout layout) {
   String formatContractCheck() {
     return formatCheck(
         formatContractReasons()
-            + ", (SELECT 'contract waits for the refinement of the last old-shape writes' FROM twoshape.queue WHERE failure IS NULL AND attempt = %s LIMIT 1)"
-                .formatted(layout.migration().attempt())
+            + ", "
+            + formatRefinementReason()
             + ", (SELECT 'contract waits for a new verification, because writes may have bypassed the trigger' FROM twoshape.progress WHERE verification_id = 0)");
   }
 
@@ -123,12 +163,17 @@ public record ConversionChecks(ShapeLayout layout) {
   }
 
   private String formatUnconvertedReason() {
+    return formatUnconvertedReason("twoshape.queue");
+  }
+
+  private String formatUnconvertedReason(String entries) {
     return """
-        CASE WHEN NOT EXISTS (SELECT FROM twoshape.progress WHERE attempt = %s AND is_scanned) OR EXISTS (SELECT FROM twoshape.queue WHERE %s)
+        CASE WHEN NOT EXISTS (SELECT FROM twoshape.progress WHERE attempt = %s AND is_scanned) OR EXISTS (SELECT FROM %s WHERE %s)
         THEN %s END
         """
         .formatted(
             layout.migration().attempt(),
+            entries,
             layout.formatUnconvertedEntryCondition() + formatReplacedKeyCondition(),
             Sql.quoteText(
                 layout

@@ -41,7 +41,8 @@ public final class SqlSession implements AutoCloseable {
   }
 
   /**
-   * Makes names qualified and values print alike, whatever the server's and the role's defaults.
+   * Makes names qualified and values print alike, whatever the server's and the role's defaults. A
+   * server ends the statement of a closed connection only if it checks, which Windows cannot.
    */
   private static final String SETTINGS =
       """
@@ -52,6 +53,7 @@ public final class SqlSession implements AutoCloseable {
       SET synchronous_commit = on; SET idle_in_transaction_session_timeout = '10s';
       SET idle_session_timeout = 0;
       SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';
+      SELECT set_config('client_connection_check_interval', '1s', false) WHERE version() !~* 'windows|visual c|mingw';
       SET client_min_messages = error; SET lock_timeout = 0; SET statement_timeout =
       """;
 

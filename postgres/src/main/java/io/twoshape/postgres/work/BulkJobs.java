@@ -46,7 +46,7 @@ public final class BulkJobs {
     queueWorker =
         new QueueWorker(term, bulkWorker::getProgress, () -> assignment.databaseVersion());
     reverification = new ReverificationWorker(term, this::isCopyVerified);
-    scheduler = new StepScheduler(term, this::publishReport);
+    scheduler = new StepScheduler(term, this::onWakeUp);
     scheduler.addJob(bulkWorker, () -> assignment);
     scheduler.addJob(
         queueWorker,
@@ -129,6 +129,15 @@ public final class BulkJobs {
 
   private boolean isCopyVerified() {
     return assignment.streaming() && bulkWorker.getProgress().copyVerified();
+  }
+
+  /** A step that began before its standby was detached can reach that site at any later time. */
+  private void onWakeUp() {
+    Epoch epoch = assignment.orders().epoch();
+    if (!epoch.replicating()) {
+      cancelStepsAt(epoch.primarySite().getOther(), Duration.ZERO);
+    }
+    publishReport();
   }
 
   private void publishReport() {

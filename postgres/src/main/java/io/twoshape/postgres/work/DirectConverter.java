@@ -192,6 +192,7 @@ final class DirectConverter {
           SELECT item.* FROM unnest(%1$s) AS item (%2$s)
           JOIN %3$s AS t ON t.ctid = item.row_id AND t.xmin = item.version AND t.tableoid = %4$s
           WHERE pg_relation_filenode(%4$s) = %5$s AND twoshape.accepts_final_values(%6$s)
+            AND NOT twoshape.writes_unique_column(%4$s)
           FOR NO KEY UPDATE OF t SKIP LOCKED),
         updated AS (
           UPDATE %3$s AS t SET %7$s FROM batch WHERE t.ctid = batch.row_id AND t.tableoid = %4$s

@@ -139,7 +139,14 @@ final class RowConverter {
         + """
         SELECT twoshape.try_setting('session_replication_role', 'replica');
         SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = 0;
+        SELECT set_config('twoshape.target_names', ARRAY[%s]::name[]::text, true);
         """
+            .formatted(
+                Sql.formatList(
+                    layout.listTranslations().stream()
+                        .flatMap(each -> each.targets().stream())
+                        .toList(),
+                    column -> Sql.quoteText(column.name())))
         + PLANNER_SETTINGS
         + keyChecks.formatSettings();
   }

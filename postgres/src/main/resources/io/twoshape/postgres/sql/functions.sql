@@ -13,12 +13,26 @@ BEGIN
   RAISE 'a translated value violates a foreign key' USING ERRCODE = 'foreign_key_violation';
 END $$;
 
+-- Returns whether the driver's update of a row needs FOR UPDATE, and so conflicts with the check of a foreign key. It
+-- writes the plan's targets, which its transaction names in a setting, and every generated column.
+CREATE OR REPLACE FUNCTION twoshape.writes_unique_column(leaf_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1])
+    WHERE indrelid = leaf_id AND indisunique AND indexprs IS NULL AND indpred IS NULL
+      AND (attgenerated = 's' OR attname = ANY (nullif(current_setting('twoshape.target_names', true), '')::name[])));
+END $$;
+
 -- Locks and returns those of row_ids that no other transaction has locked or changed. It is a statement of its own, because PostgreSQL 18
 -- can crash if it rechecks a changed row in one that prunes partitions at run time.
 CREATE OR REPLACE FUNCTION twoshape.lock_rows(leaf_id oid, row_ids tid[]) RETURNS SETOF tid LANGUAGE plpgsql ROWS 1 AS $$
+DECLARE
+  needs_key_lock constant boolean := twoshape.writes_unique_column(leaf_id);
 BEGIN
-  RETURN QUERY EXECUTE format('SELECT ctid FROM %s WHERE tableoid = $1 AND ctid = ANY ($2) FOR NO KEY UPDATE SKIP LOCKED', 
-    twoshape.get_accessible_table(leaf_id)) USING leaf_id, row_ids;
+  -- The update can also wait for the writer of an equal value, and has the locks of its whole batch by then.
+  PERFORM set_config('lock_timeout', '50ms', true) WHERE needs_key_lock AND current_setting('lock_timeout') = '0';
+  RETURN QUERY EXECUTE format('SELECT ctid FROM %s WHERE tableoid = $1 AND ctid = ANY ($2) FOR %s UPDATE SKIP LOCKED',
+    twoshape.get_accessible_table(leaf_id), CASE WHEN NOT needs_key_lock THEN 'NO KEY' END) USING leaf_id, row_ids;
 END $$;
 
 -- Tries to lock a row that clients keep locked. If one of them updates it meanwhile, the query returns no row, but
@@ -26,7 +40,8 @@ END $$;
 CREATE OR REPLACE FUNCTION twoshape.wait_for_row(leaf_id oid, row_id tid) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '50ms' AS $$
 BEGIN
-  EXECUTE format('SELECT FROM %s WHERE tableoid = $1 AND ctid = $2 FOR NO KEY UPDATE', twoshape.get_accessible_table(leaf_id))
+  EXECUTE format('SELECT FROM %s WHERE tableoid = $1 AND ctid = $2 FOR %s UPDATE', twoshape.get_accessible_table(leaf_id),
+                 CASE WHEN NOT twoshape.writes_unique_column(leaf_id) THEN 'NO KEY' END)
   USING leaf_id, row_id;
 EXCEPTION WHEN lock_not_available OR serialization_failure THEN
   RETURN;

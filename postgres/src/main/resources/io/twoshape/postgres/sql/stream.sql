@@ -235,12 +235,15 @@ WHEN OTHERS THEN
   -- A row fails the check, or an array or a composite type contains the domain.
 END $$;
 
--- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind that of the statement, whose timeout lasts until the commit.
+-- Clients queue behind the statement's lock, whose timeout lasts until the commit.
 CREATE OR REPLACE FUNCTION twoshape.change_table(table_id regclass, statement text, includes_partitions boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  timeout_ms int;
 BEGIN
-  SET LOCAL lock_timeout = '2s';
-  EXECUTE format('LOCK %s %s IN SHARE UPDATE EXCLUSIVE MODE', CASE WHEN NOT includes_partitions THEN 'ONLY' END, table_id);
-  PERFORM set_config('lock_timeout', twoshape.choose_lock_timeout(table_id)::text, true);
+  PERFORM twoshape.exclude_vacuum(table_id, includes_partitions);
+  timeout_ms := twoshape.choose_lock_timeout(table_id);
+  PERFORM twoshape.lock_partitions(table_id, NULL, clock_timestamp() + timeout_ms * interval '1 ms') WHERE includes_partitions;
+  PERFORM set_config('lock_timeout', timeout_ms::text, true);
   EXECUTE statement;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   PERFORM twoshape.raise_lock_timeout(table_id);

@@ -25,7 +25,8 @@ DECLARE
   table_id regclass;
 BEGIN
   -- These locks block no client, and cancel autovacuum after deadlock_timeout.
-  SET LOCAL lock_timeout = '2s';
+  PERFORM set_config('lock_timeout', (greatest(setting::bigint, 1000) + 1000)::text, true)
+  FROM pg_settings WHERE name = 'deadlock_timeout';
   EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', array_to_string(table_ids, ', '));
   deadline := clock_timestamp() + timeout;
   LOOP
