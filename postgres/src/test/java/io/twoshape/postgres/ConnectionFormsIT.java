@@ -8,12 +8,17 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.SqlSession;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +64,25 @@ final class ConnectionFormsIT {
           "postgresql://app@127.0.0.1:%s,127.0.0.1:%s/postgres".formatted(replicaPort, server.port),
           "SELECT inet_server_port()",
           Integer.toString(server.port));
+    }
+  }
+
+  @Test
+  void frozenHostDoesNotHoldASessionWithoutATimeout() throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        ServerSocket frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+        SqlSession session =
+            new SqlSession(
+                DatabaseUrl.parse(
+                    "postgresql://app@127.0.0.1:%s,127.0.0.1:%s/postgres?sslmode=disable"
+                        .formatted(frozen.getLocalPort(), server.port)),
+                "test",
+                Duration.ZERO)) {
+      // The statement outlasts the login's timeout.
+      Future<Long> port =
+          threads.submit(() -> session.queryLong("SELECT inet_server_port() FROM pg_sleep(3.5)"));
+
+      assertThat(port).succeedsWithin(TIMEOUT).isEqualTo((long) server.port);
     }
   }
 

@@ -2,10 +2,12 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus.Replication.State;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.LostCommits;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.Optional;
@@ -135,6 +137,25 @@ final class RestoredPrimaryIT {
 
       assertThat(inspectWithoutStandby(move)).contains("restarted or restored");
       assertThat(shard.queryAsAdmin(Site.B, "TABLE notes")).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the write at the former primary")
+  void formerPrimaryThatIsRestoredFromADumpRefusesWritesWithoutALeader() throws Exception {
+    try (RestoreFixture fixture = new RestoreFixture()) {
+      MoveFixture move = fixture.move;
+      fixture.shard.createTables(MoveFixture.NOTES);
+      move.prepareCutover();
+      RestoreFixture.Backup backup = fixture.takeBackup();
+      move.switchSite(MoveFixture.CUTOVER);
+      move.endTerm();
+
+      fixture.restoreBackup(Site.A, backup);
+
+      assertThat(catchThrowable(() -> move.runSql(Site.A, "app", "INSERT INTO notes VALUES (1)")))
+          .as("the write at the former primary")
+          .isNotNull();
     }
   }
 

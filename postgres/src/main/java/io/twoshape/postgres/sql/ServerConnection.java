@@ -1,7 +1,9 @@
 package io.twoshape.postgres.sql;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -28,26 +30,54 @@ record ServerConnection(Connection connection, DatabaseUrl url) {
   private static final Cache<DatabaseUrl, Boolean> FAILED_URLS =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(10)).build();
 
+  /** Each new attempt at such a host delays a connection by the login's timeout, or twice that. */
+  private static final Cache<DatabaseUrl.Address, Boolean> SILENT_ADDRESSES =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(2)).build();
+
+  /** A frozen server's kernel still accepts the connection. */
+  private static final int LOGIN_TIMEOUT_SECONDS = 3;
+
   static ServerConnection openConnection(DatabaseUrl url, PGSimpleDataSource source)
       throws SQLException {
     if (url.addresses().size() == 1) {
       return openHost(url, source);
     }
+    int timeoutSeconds = source.getSocketTimeout();
+    source.setSocketTimeout(LOGIN_TIMEOUT_SECONDS);
+    try {
+      ServerConnection opened = openPrimary(url, source);
+      opened.connection.setNetworkTimeout(Runnable::run, 1000 * timeoutSeconds);
+      return opened;
+    } finally {
+      source.setSocketTimeout(timeoutSeconds);
+    }
+  }
+
+  private static ServerConnection openPrimary(DatabaseUrl url, PGSimpleDataSource source)
+      throws SQLException {
     Set<DatabaseUrl> failedUrls = Set.copyOf(FAILED_URLS.asMap().keySet());
+    Set<DatabaseUrl.Address> silentAddresses = Set.copyOf(SILENT_ADDRESSES.asMap().keySet());
     List<DatabaseUrl> candidates =
         url.addresses().stream()
             .map(url::selectAddress)
-            .sorted(Comparator.comparing(failedUrls::contains))
+            .sorted(
+                Comparator.comparing(
+                        (DatabaseUrl each) -> silentAddresses.contains(each.getSingleAddress()))
+                    .thenComparing(failedUrls::contains))
             .toList();
     SQLException failure = new SQLException("no host of the URL is a primary", CONNECTION_FAILURE);
     for (DatabaseUrl candidate : candidates) {
       try {
         ServerConnection opened = openHost(candidate, source);
+        SILENT_ADDRESSES.invalidate(candidate.getSingleAddress());
         if (!"on".equals(opened.unwrapConnection().getParameterStatus("in_hot_standby"))) {
           return opened;
         }
         opened.connection.close();
       } catch (SQLException e) {
+        if (Throwables.getRootCause(e) instanceof SocketTimeoutException) {
+          SILENT_ADDRESSES.put(candidate.getSingleAddress(), true);
+        }
         // A server's own refusal says more than a host that does not answer.
         failure = CONNECTION_FAILURE.equals(failure.getSQLState()) ? e : failure;
       }
