@@ -18,7 +18,7 @@ On PostgreSQL, a file snapshot that had kept its slot left no trace at all.
 
 **Cost.** If the standby is lost, an ordinary election at a primary shard makes the option necessary. On PostgreSQL, an ordinary restart costs a `migrate verify` before the detach.
 
-**Remains.** On PostgreSQL, a backup from before the copy began is trusted in phase expand while the standby is unreachable. So is a move of 0.4.0 until its sites have been compared.
+**Left open,** and [fixed later](postgres-detach-trusts-early-backup.md). On PostgreSQL, a backup from before the copy began is trusted in phase expand while the standby is unreachable. So is a move of 0.4.0 until its sites have been compared.
 
 **Tests.** `LastCopyTest.stoppedStandbyOfARestoredPrimaryIsGivenUpOnlyWithAcceptLoss` replaces the test of the exemption. `RestoredPrimaryIT` has the snapshot and the restart.
 The tests that detach a lost standby after an election now pass the option.

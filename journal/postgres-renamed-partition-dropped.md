@@ -14,8 +14,7 @@ The former name is recorded until a later heartbeat arrives. If the stream fails
 - Keeping the old table until the new copy is ready. The stream skips the writes to the new name meanwhile, so a promotion would still lose commits from before its printed time.
 - Decoding the slot to find the position of the rename. A stopped stream's slot can be behind the standby, so applied writes would look pending.
 
-**Still open.** The table is copied again if one transaction writes both names, because no single name lets the standby apply it. So it is if a name passes between two streamed tables, because the stream may have written the wrong one, and if the job has changed the set of indexes.
-A promotion during that copy is refused until the operator abandons the table.
+**Left open,** and [narrowed later](postgres-renamed-partition-copied-again.md). The table is copied again if one transaction writes both names, because no single name lets the standby apply it. So it is if a name passes between two streamed tables, because the stream may have written the wrong one, and if the job has changed the set of indexes.
 
 **Cost.** After a write to the new name, the stream stays stopped for one more retry of the apply worker, which is 5 s by default. An undone rename takes two further ones.
 

@@ -17,4 +17,7 @@
 
 A separate role would protect the tables from writes, and make old backups harmless. It was not built, because it cannot be the default: it needs `CREATEROLE` and a line in `pg_hba.conf`, and each seal would have to spare it.
 
+**Why no default can avoid it.** The apply worker reconnects without the driver, so the catalog must hold a secret, and for an ordinary owner that must be a password that the publisher asks for.
+It logs in as a role with `REPLICATION`. The driver's role cannot create another, so that role is its own. A role has one password, so the driver cannot invalidate the stored one without invalidating the operator's.
+
 **Test.** `MoveKnownIssuesIT.noSubscriptionStoresTheDriversPassword` is expected to fail.
