@@ -3,12 +3,15 @@ package io.twoshape.postgres;
 import com.google.common.collect.Iterables;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.catalog.EpochRecord;
 import io.twoshape.postgres.promotion.PostgresPromoter;
+import io.twoshape.postgres.shape.ReadGuards;
 import io.twoshape.postgres.shape.RetiredNames;
+import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
@@ -143,6 +146,23 @@ public final class PostgresProvider implements DriverProvider {
       return List.of(
           "The other tables that have a column of an old name are unknown: "
               + shard.locateMessage(primary, e.getMessage()));
+    }
+  }
+
+  @Override
+  public List<String> listDisableWarnings(ClusterConfig config, Epoch epoch) {
+    Shard shard = listShards(config).getFirst();
+    try (SqlSession session =
+        new SqlSession(
+            shard.getUrl(epoch.primarySite()), "twoshape disable", Duration.ofSeconds(5))) {
+      return ShapeLayout.listInstalled(session, epoch).stream()
+          .filter(layout -> layout.table().isOldShapeDisabled())
+          .flatMap(layout -> new ReadGuards(layout).findWarning(session).stream())
+          .toList();
+    } catch (DatabaseException e) {
+      return List.of(
+          "It is unknown whether reads of the old shape fail: "
+              + shard.locateMessage(epoch.primarySite(), e.getMessage()));
     }
   }
 

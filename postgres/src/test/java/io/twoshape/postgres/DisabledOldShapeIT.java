@@ -1,19 +1,29 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.row.RowProblem;
+import io.twoshape.postgres.catalog.ServerVersion;
+import io.twoshape.postgres.shape.ReadGuards;
+import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reversible trial of contract. */
 final class DisabledOldShapeIT extends ShapeFixture {
   private static final Transition DISABLE = new Transition.DisableOldShape();
   private static final Transition ENABLE = new Transition.EnableOldShape();
   private static final String CLOSED = "the old shape of this table is closed";
+
+  /** Part of the server's own error for a value in a generated column. */
+  private static final String GENERATED = "DEFAULT";
 
   DisabledOldShapeIT() throws Exception {}
 
@@ -40,6 +50,84 @@ final class DisabledOldShapeIT extends ShapeFixture {
   }
 
   @Test
+  void readOfTheOldShapeFailsOnVersion18() {
+    migrateTo(
+        Phase.SITE_CUTOVER,
+        WEIGHT_TABLE
+            + """
+            ; ALTER TABLE t ADD fax text, ADD status text; CREATE INDEX ON t (weight);
+            CREATE TABLE pickups AS SELECT 7 AS weight, 'a' AS note, 'b' AS fax;
+            CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.status := ''seen''; RETURN NEW; END';
+            CREATE TRIGGER touch BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION touch()
+            """,
+        SAME_NAME_PLAN
+            + "  - rename_column: {from: note, to: remark}\n  - drop_column: {column: fax}\n");
+    assumeTrue(ServerVersion.readVersion(owner).hasVirtualColumns());
+    oldApp.execute("PREPARE read_weight AS SELECT id FROM t WHERE weight::text = '5'");
+    oldApp.execute("PREPARE reset_fax AS UPDATE t SET fax = DEFAULT");
+    for (Runnable reopening :
+        List.<Runnable>of(() -> shard.takeStep(ENABLE), () -> shard.advanceTo(Phase.CONTRACT))) {
+      shard.takeStep(DISABLE);
+      assertThat(listWarnings()).isEmpty();
+      assertRefused(oldApp, "EXECUTE read_weight", CLOSED);
+      assertRefused(oldApp, "EXECUTE reset_fax", CLOSED);
+      for (SqlSession straggler : List.of(oldApp, shard.connect(Site.A, "admin", "public"))) {
+        for (String sql :
+            List.of(
+                "SELECT weight FROM t",
+                "TABLE t",
+                "SELECT to_jsonb(t) FROM t",
+                "DELETE FROM pickups WHERE note IN (SELECT note FROM t)",
+                "DELETE FROM pickups WHERE fax IN (SELECT fax FROM t)",
+                "INSERT INTO t VALUES (3, 7)",
+                "UPDATE t SET weight = DEFAULT",
+                "UPDATE t SET (fax, status) = (DEFAULT, 'a')",
+                "DO $$ BEGIN EXECUTE 'UPDATE t SET note = DEF' || 'AULT'; END $$")) {
+          assertRefused(straggler, sql, CLOSED);
+        }
+        assertRefused(straggler, "UPDATE t SET weight = 7", GENERATED);
+        assertRefused(straggler, "INSERT INTO t (id, note) VALUES (3, 'a')", GENERATED);
+        assertThat(straggler.queryTexts("SELECT id FROM t WHERE id = 1")).containsExactly("1");
+      }
+      newApp.execute(
+          "INSERT INTO t (id, weight, remark) VALUES (2, 2000, 'c') ON CONFLICT (id) DO UPDATE SET remark = excluded.remark");
+      newApp.execute("BEGIN; UPDATE t SET remark = DEFAULT, weight = DEFAULT; ROLLBACK");
+      assertThat(newApp.queryTexts("SELECT weight FROM t ORDER BY id FOR UPDATE"))
+          .containsExactly("5000", "2000");
+      assertThat(shard.verifyRows().mismatch()).isEmpty();
+      assertThat(listProblemKeys(RowProblem.FAILED)).isEmpty();
+
+      reopening.run();
+      assertThat(oldApp.queryTexts("EXECUTE read_weight")).containsExactly("1");
+      assertThat(oldApp.queryTexts("SELECT (weight, note, fax) FROM t ORDER BY id"))
+          .containsExactly("(5,,)", "(2,c,)");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE PUBLICATION changes FOR TABLE t",
+        "CREATE POLICY visible ON t USING (t IS NOT NULL)",
+        "CREATE TRIGGER audit AFTER UPDATE ON t FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION do_nothing()",
+        "CREATE TRIGGER audit AFTER UPDATE ON t REFERENCING NEW TABLE AS saved EXECUTE FUNCTION do_nothing()",
+        "CREATE TRIGGER audit AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION record_row()"
+      })
+  void tableWhoseWholeRowIsUsedStaysReadable(String ddl) {
+    migrateTo(Phase.SITE_CUTOVER, WEIGHT_TABLE, GRAMS_PLAN);
+    owner.execute(
+        """
+        CREATE FUNCTION do_nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE FUNCTION record_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM to_jsonb(NEW); RETURN NEW; END';
+        """
+            + ddl);
+    shard.takeStep(DISABLE);
+    newApp.execute("UPDATE t SET grams = 6000");
+    assertThat(oldApp.queryLong("SELECT weight FROM t")).isEqualTo(6);
+    assertThat(listWarnings()).singleElement().asString().contains("reveals only its writers");
+  }
+
+  @Test
   void droppedAndRenamedColumnsComeBack() {
     migrateTo(
         Phase.SITE_CUTOVER,
@@ -47,7 +135,7 @@ final class DisabledOldShapeIT extends ShapeFixture {
         HEADER
             + "  - drop_column: {column: weight, default: 9}\n  - rename_column: {from: id, to: key}");
     shard.takeStep(DISABLE);
-    assertRefused(oldApp, "UPDATE t SET id = 3", CLOSED);
+    assertOldWriteFails("UPDATE t SET id = 3");
     assertRefused(oldApp, "INSERT INTO t VALUES (2, 7)", CLOSED);
     newApp.execute("INSERT INTO t (key) VALUES (2)");
     shard.takeStep(ENABLE);
@@ -89,5 +177,16 @@ final class DisabledOldShapeIT extends ShapeFixture {
     awaitProblem("lock timeout");
     shard.applyTransition(ENABLE);
     assertThat(oldApp.queryLong("SELECT weight FROM t")).isEqualTo(5);
+  }
+
+  private void assertOldWriteFails(String sql) {
+    assertRefused(
+        oldApp, sql, ServerVersion.readVersion(owner).hasVirtualColumns() ? GENERATED : CLOSED);
+  }
+
+  private List<String> listWarnings() {
+    return ShapeLayout.listInstalled(owner, shard.getEpoch()).stream()
+        .flatMap(layout -> new ReadGuards(layout).findWarning(owner).stream())
+        .toList();
   }
 }

@@ -27,7 +27,8 @@ final class RestoreFixture implements AutoCloseable {
         JOIN pg_proc ON pg_proc.oid = tgfoid WHERE pronamespace <> 'twoshape'::regnamespace
       UNION ALL SELECT concat_ws(' ', nspname, split_part(obj_description(oid, 'pg_namespace'), ' ', 2)) FROM pg_namespace WHERE nspname ~ '^twoshape_table|_v[0-9]$'
       UNION ALL SELECT name || query_to_xml(format(
-        $$SELECT t.id, key, value FROM %s AS t, jsonb_each_text(to_jsonb(t)) WHERE key !~ '^twoshape_(origin|stamp)' ORDER BY 1, 2$$, name), false, true, '')
+        $$SELECT t.id, key, value FROM (SELECT %s FROM %s) AS t, jsonb_each_text(to_jsonb(t)) WHERE key !~ '^twoshape_(origin|stamp)' ORDER BY 1, 2$$,
+        (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = name::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'), name), false, true, '')
       FROM relations WHERE relkind = 'r'
       ORDER BY 1
       """;

@@ -2,9 +2,12 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.catalog.ServerVersion;
+import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.SqlSession;
 import java.nio.file.Path;
@@ -20,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Until cleanup, an old-shape write fails, and every other statement has the result that it has
- * while both shapes are open.
+ * while both shapes are open. The trial can also make a read fail.
  */
 final class StragglersIT extends ShapeFixture {
   private static final String CLOSED = "the old shape of this table is closed";
@@ -56,10 +59,21 @@ final class StragglersIT extends ShapeFixture {
     Map<String, List<String>> expected = runProbes();
     assertThat(expected.get("app: " + StragglerProbes.OLD_READS.getFirst()))
         .containsExactly("1", "3");
+    assertThat(expected).doesNotContainValue(List.of(CLOSED));
 
     shard.takeStep(new Transition.DisableOldShape());
-    assertThat(runProbes()).containsExactlyEntriesOf(expected);
-    assertOldWritesFail();
+    // Only this table is not partitioned, so only its reads can fail.
+    boolean refusesLabelReads =
+        usesView
+            && site == Site.A
+            && ServerVersion.readVersion(getStraggler("app")).hasVirtualColumns();
+    assertThat(runProbes())
+        .containsExactlyEntriesOf(
+            Maps.transformEntries(
+                expected,
+                (sql, rows) ->
+                    refusesLabelReads && sql.contains("FROM labels") ? List.of(CLOSED) : rows));
+    assertOldWritesFail(refusesLabelReads ? "can only be updated to DEFAULT" : CLOSED);
     shard.takeStep(new Transition.EnableOldShape());
     assertThat(runProbes()).containsExactlyEntriesOf(expected);
     for (String sql : StragglerProbes.OLD_WRITES) {
@@ -68,7 +82,7 @@ final class StragglersIT extends ShapeFixture {
 
     shard.advanceTo(Phase.CONTRACT);
     assertThat(runProbes()).containsExactlyEntriesOf(expected);
-    assertOldWritesFail();
+    assertOldWritesFail(CLOSED);
     for (String sql : StragglerProbes.OLD_WRITES_WITHOUT_TRIGGERS) {
       assertRefused(getStraggler("owner"), "ALTER TABLE t_1 DISABLE TRIGGER USER; " + sql, CLOSED);
     }
@@ -95,7 +109,7 @@ final class StragglersIT extends ShapeFixture {
             role + ": " + sql,
             sql.startsWith("COPY")
                 ? runProgram(getDatabase(), role, "psql", "-c", sql).lines().sorted().toList()
-                : runProbe(getStraggler(role), sql));
+                : runOldRead(getStraggler(role), sql));
       }
     }
     List<String> newStatements = new ArrayList<>(StragglerProbes.NEW_STATEMENTS);
@@ -110,6 +124,15 @@ final class StragglersIT extends ShapeFixture {
             });
     runNewWrites(StragglerProbes.NEW_WRITES_UNDO);
     return results;
+  }
+
+  private static List<String> runOldRead(SqlSession session, String sql) {
+    try {
+      return runProbe(session, sql);
+    } catch (DatabaseException e) {
+      assertThat(e).hasMessageContaining(CLOSED);
+      return List.of(CLOSED);
+    }
   }
 
   /** Returns the first two columns of each row. The second one of t is its old address. */
@@ -129,9 +152,10 @@ final class StragglersIT extends ShapeFixture {
                 .toList());
   }
 
-  private void assertOldWritesFail() {
+  private void assertOldWritesFail(String labelError) {
     for (SqlSession straggler : stragglersByRole.values()) {
-      StragglerProbes.OLD_WRITES.forEach(sql -> assertRefused(straggler, sql, CLOSED));
+      StragglerProbes.OLD_WRITES.forEach(
+          sql -> assertRefused(straggler, sql, sql.contains("labels") ? labelError : CLOSED));
     }
   }
 

@@ -28,6 +28,7 @@ import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.plan.Plan;
 import io.twoshape.server.Json;
+import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
 import io.twoshape.server.driver.DriverProvider;
@@ -312,6 +313,12 @@ public final class MigrateCommand {
           boolean force,
       @Mixin StepOptions step) {
     runGoal(new DisableOldShape(force), step, false);
+    if (!step.dryRun) {
+      ClusterConfig config = ClusterDirectory.open(directory.getPath()).getConfig();
+      DriverProvider.loadProvider(config)
+          .listDisableWarnings(config, openSession().getClient().getEpochRecord())
+          .forEach(System.err::println);
+    }
   }
 
   @Command(name = "enable-old-shape", description = "Serve a disabled old shape again.")

@@ -30,6 +30,10 @@ public record ServerVersion(int major) {
     return major >= 17;
   }
 
+  public boolean hasVirtualColumns() {
+    return major >= 18;
+  }
+
   public boolean hasMaintainPrivilege() {
     return major >= 17;
   }

@@ -18,11 +18,14 @@ import java.util.stream.Stream;
 
 /**
  * Refuses writes of the columns that the plan reads. Disabling the old shape does that reversibly,
- * and contract for good. The columns keep their names until cleanup, because a free name in a
- * subquery would bind to the outer query.
+ * and contract for good. Until cleanup, each name stays with its column or with one of the {@link
+ * ReadGuards}, because a free name in a subquery would bind to the outer query.
  */
 public record RetiredColumns(ShapeLayout layout) {
-  /** Of a column whose successor has its name, and of each one that release 0.4.0 has retired. */
+  /**
+   * Of a column whose successor or read guard has its name, and of each one that release 0.4.0 has
+   * retired.
+   */
   static final String PREFIX = ShapeLayout.COLUMN_PREFIX + "retired_";
 
   private static final String INSERT_TRIGGER = TableTriggers.FIRST_PREFIX + "retired_insert";
@@ -68,8 +71,8 @@ public record RetiredColumns(ShapeLayout layout) {
   }
 
   /** Returns the layout after {@link #formatSwitch}. */
-  ShapeLayout projectLayout() {
-    Map<String, String> names = mapOldNames();
+  ShapeLayout projectLayout(boolean refusesReads) {
+    Map<String, String> names = mapSwitchedNames(refusesReads);
     CatalogTable stored = layout.stored();
     List<CatalogColumn> columns = new ArrayList<>(renameColumns(stored.columns(), names));
     if (needsGuards() && stored.findColumn(RowStamp.COLUMN.name()).isEmpty()) {
@@ -95,25 +98,37 @@ public record RetiredColumns(ShapeLayout layout) {
             "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ?::regclass AND tgname = ?::name)",
             layout.stored().quoteName(),
             INSERT_TRIGGER);
-    return hasGuards != needsGuards() || !formatNameRestoration().isEmpty();
+    boolean hasFreeName =
+        !formatRenames("", mapOldNames()).isEmpty() && !new ReadGuards(layout).isInstalled(session);
+    return hasGuards != needsGuards() || hasFreeName;
+  }
+
+  /** Returns whether the epoch disables the old shape of a table that can refuse its reads. */
+  boolean canRefuseReads(SqlSession session) {
+    ReadGuards guards = new ReadGuards(layout);
+    return needsGuards() && !guards.listNames().isEmpty() && guards.findBlocker(session).isEmpty();
   }
 
   /**
    * Returns the DDL that disables or enables the old shape, as the epoch says. The table's triggers
    * must then be generated again, from {@link #projectLayout}.
    */
-  String formatSwitch() {
+  String formatSwitch(boolean refusesReads) {
     return formatGuardRemoval()
         + (needsGuards()
             ? formatStampAddition()
                 + formatInsertGuard()
                 + formatUpdateGuards(layout.listWrittenSources(), IS_CLIENT_WRITE)
             : "")
-        + formatNameRestoration();
+        + formatRenames(layout.stored().quoteName(), mapSwitchedNames(refusesReads))
+        + (refusesReads ? new ReadGuards(layout).formatCreation() : "");
   }
 
-  private String formatNameRestoration() {
-    return formatRenames(layout.stored().quoteName(), mapOldNames());
+  private Map<String, String> mapSwitchedNames(boolean refusesReads) {
+    List<String> guardedNames = refusesReads ? new ReadGuards(layout).listNames() : List.of();
+    Map<String, String> names = mapOldNames();
+    names.replaceAll((_, name) -> guardedNames.contains(name) ? formatRetiredName(name) : name);
+    return names;
   }
 
   /** A plan that only drops or renames columns has had no stamp. */
@@ -178,7 +193,7 @@ public record RetiredColumns(ShapeLayout layout) {
             name ->
                 "DROP TRIGGER IF EXISTS %s ON %s;\n"
                     .formatted(Sql.quoteName(name), layout.stored().quoteName()))
-        .collect(Collectors.joining());
+        .collect(Collectors.joining("", "", new ReadGuards(layout).formatRemoval()));
   }
 
   /** No new name may be the stored name of another column. */

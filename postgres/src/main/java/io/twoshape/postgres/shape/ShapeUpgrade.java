@@ -42,7 +42,8 @@ public record ShapeUpgrade(SqlSession session, ShapeLayout layout) {
 
   private String formatChanges(long lossFenceId) {
     RetiredColumns retired = new RetiredColumns(layout);
-    return retired.formatSwitch()
-        + new ShapeScripts(session, retired.projectLayout()).formatInstallation(lossFenceId);
+    return retired.formatSwitch(/* refusesReads= */ false)
+        + new ShapeScripts(session, retired.projectLayout(/* refusesReads= */ false))
+            .formatInstallation(lossFenceId);
   }
 }

@@ -39,3 +39,20 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   RETURN context ~ ('(?n)^[^"]*[ ."](?:' || function_pattern || ')"?[("]');
 END $$;
+
+-- See ReadGuards. The arguments are the view's name, and then the old names. The view can have such a name too.
+CREATE OR REPLACE FUNCTION twoshape.refuse_old_default() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  context text;
+BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF strpos(context, '"') > 0 OR current_query() COLLATE "C" ~* 'default|execute' THEN
+    PERFORM twoshape.refuse_old_shape()
+    FROM regexp_replace(twoshape.read_running_texts(context), '''[^'']*''', '', 'g') AS script, unnest(TG_ARGV[1:]) AS name
+    WHERE script ~* ('[\s,("]' || twoshape.format_name_pattern(name)
+                     || '"?(?:\s*=\s*|\s*(?:,[^()]*)?\)\s*=\s*(?:ROW\s*)?\((?:[^;]*,)?\s*)DEFAULT\M')
+      AND NOT (EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(TG_ARGV[0]) AND attname = name)
+               AND twoshape.has_write_lock(TG_ARGV[0]));
+  END IF;
+  RETURN NULL;
+END $$;

@@ -101,6 +101,11 @@ public interface DriverProvider {
     return List.of();
   }
 
+  /** Returns which requests pass although {@code epoch} disables an old shape. It may block. */
+  default List<String> listDisableWarnings(ClusterConfig config, Epoch epoch) {
+    return List.of();
+  }
+
   /** Returns what the operator must do after the contract of {@code table}. */
   default Optional<String> describeCleanup(String table) {
     return Optional.empty();
