@@ -22,4 +22,6 @@ After an amendment or a second start, discard waits for one read of the table.
 **Still open: 1.** No view lies between the old version and its column, so the amendment could only be reported as active later, once those rows are converted. That was not built.
 Waiting for the whole conversion would keep `migrate amend` pending for hours. It needs the repair scan in expand, with a pace of its own, and a report of its end in the shard's status.
 
+**Failed attempt at 1:** Correcting those rows under the amendment's table lock gave the right value at once. Run by hand on 300,000 rows, it blocked both versions for 3.5 s, and that time grows with the table.
+
 **Tests:** `WriterShapeIT.writeOfTheStoredValueSurvivesAnAmendment`, `RollbackRepairIT.discardWaitsForTheSourceThatAnAmendmentCorrects`, and the expected failure `UnconvertedRowIT.amendmentCorrectsTheOldShapeAtOnce`.

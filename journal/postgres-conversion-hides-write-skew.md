@@ -21,4 +21,10 @@ A batch now waits while half of the server's predicate locks are in use, and sta
 
 **Open.** A serializable transaction holds no predicate lock until it reads a table, and nothing else shows it. If it took its snapshot before the driver's commit, and no other client has shown that level, the skew still commits. A default level for its role closes that gap.
 
+**Failed attempts at that gap.**
+
+- With `SERIALIZABLE` for every update, the skew failed as it should. But a row that clients keep updating was never split (`RefinementRaceIT.rowThatClientsKeepLockedIsSplit`), and every database would convert on one connection.
+- A `SERIALIZABLE READ ONLY` transaction takes predicate locks only while a serializable writer has a snapshot, so it can detect one. That worked in plain SQL, but it also reports the server's other databases.
+  It needs a transaction of its own, so it would precede the update, and miss a snapshot that is taken during the update. That shortens the gap without closing it, and was not built.
+
 **Test.** `ConversionEffectsIT`, with an expected failure for the gap.

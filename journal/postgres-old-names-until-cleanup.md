@@ -33,8 +33,10 @@ The last one is built. `StragglersIT` has those probes, and more for renamed and
 **Not built.**
 
 - The check before contract. It would refuse `ATTACH PARTITION` of a table that lacks it, and updates of rows that await a repair. A write without triggers is translated later instead.
+  It was tried afterwards, by giving every leaf the check that guards a foreign key. That avoids the trouble with `ATTACH`, and the update without triggers failed. But an update of another column took 25 to 36 µs instead of 8 to 13 µs, in three alternating runs.
+  It also refuses the maintenance scripts whose writes 0.4.0 promises to repair, which ten tests show, and it does not cover an insert. So it was not kept.
 - A check of dropped columns. Stored rows have no hash of them, so it would have to refuse every update without triggers. Such a write loses nothing.
 - A repair of tables that 0.4.0 has contracted. Their old values are null, and the plan is gone. Restoring the names would turn failing reads into wrong ones, and so would a placeholder column.
 
 **Costs.** Until cleanup, each write runs a row trigger and a check, and a value that `down` cannot translate is refused. The time of that was not measured.
-`disable-old-shape` no longer reveals a reader, who first fails at cleanup. So `shape-quiet` holds cleanup too, with the names from contract's record, and cleanup has `--force` because a statement's text can count by mistake (`ShapeUsageIT.readerOfAnOldColumnCountsUntilCleanup`, `PostgresCleanupIT`).
+`disable-old-shape` reveals a reader only [on PostgreSQL 18](postgres-trial-reveals-readers.md), and otherwise a reader first fails at cleanup. So `shape-quiet` holds cleanup too, with the names from contract's record, and cleanup has `--force` because a statement's text can count by mistake (`ShapeUsageIT.readerOfAnOldColumnCountsUntilCleanup`, `PostgresCleanupIT`).
