@@ -22,6 +22,7 @@ import io.twoshape.raft.log.LogPosition;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -333,6 +334,30 @@ final class SitePromotionIT {
     move.recopyStandby(true);
     shard.waitUntil(() -> !shard.listProblems().toString().contains("fenced"));
     assertThat(move.isOpen(survivor.getOther())).isFalse();
+  }
+
+  @Test
+  void formerSourceThatMissesTheHandoverPromisesNoCommitOfTheNewPrimary() {
+    shard.createTables(MoveFixture.NOTES);
+    move.prepareCutover();
+    shard.applyTransition(MoveFixture.CUTOVER);
+    shard.awaitEpoch(Site.B);
+    try (SqlSession survivor = shard.connect(Site.A, "admin", "public");
+        SqlSession lock = shard.connect(Site.A, "admin", "public")) {
+      // This holds the stream at the handover's epoch.
+      lock.execute("BEGIN; LOCK twoshape.epochs IN SHARE MODE");
+      shard.applyTransition(new Transition.HandOver());
+      move.runSql(Site.B, "app", "INSERT INTO notes VALUES (1, 'lost')");
+      Instant writeTime = Instant.now();
+      move.endTerm();
+      survivor.execute("SELECT twoshape.write_heartbeat()");
+
+      PromotionPlan.ShardLoss loss = planPromotion(Site.A).shards().getFirst();
+      assertThat(survivor.queryTexts("SELECT id FROM notes")).isEmpty();
+      assertThat(loss.loss()).isEqualTo(Loss.AFTER_POSITION);
+      assertThat(Instant.parse(promoter.formatPosition(loss.copy().position())))
+          .isBefore(writeTime);
+    }
   }
 
   @Test

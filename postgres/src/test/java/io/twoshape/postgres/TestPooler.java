@@ -48,6 +48,9 @@ public final class TestPooler implements AutoCloseable {
         pool_mode = transaction
         server_login_retry = 0
         server_tls_sslmode = disable
+        tcp_keepidle = 5
+        tcp_keepintvl = 2
+        tcp_keepcnt = 5
         %s
         [databases]
         %%include %s

@@ -241,10 +241,15 @@ final class TwoTierRouteIT {
   void routerNamesEverySettingThatTheLinkNeeds() throws Exception {
     databasePoolers.put(Site.B, startPooler(""));
     TestPooler front =
-        startPooler("max_user_connections = 5\nmax_client_conn = 4\nserver_check_query = select 1");
+        startPooler(
+            "max_user_connections = 5\nmax_client_conn = 4\nserver_check_query = select 1\ntcp_keepidle = 0");
     assertThatThrownBy(() -> startFrontRouter(front, "stranger", Optional.empty()))
         .hasMessageContainingAll(
-            "server_check_delay", "max_user_connections", "max_client_conn", "role stranger");
+            "server_check_delay",
+            "tcp_keepidle",
+            "max_user_connections",
+            "max_client_conn",
+            "role stranger");
     assertThat(Files.readString(front.getPoolFile())).isEmpty();
   }
 

@@ -15,7 +15,7 @@ import io.twoshape.postgres.term.Shard;
 import java.util.List;
 
 /**
- * Reads what one database holds. A position is the time of the primary's last heartbeat, in
+ * Reads what one database holds. A position is the time of the other site's last heartbeat, in
  * microseconds since 1970, because the stream delivers that after every earlier commit.
  */
 record ShardCopyReader(Shard shard, Site site, SqlSession session) {
@@ -45,7 +45,9 @@ record ShardCopyReader(Shard shard, Site site, SqlSession session) {
     Epoch epoch = readEpoch();
     PromotionState promotion = control.promotion();
     boolean standby = epoch.primarySite() != site;
-    long position = readHeartbeat(epoch.primarySite()).writeMicros();
+    // Even if epoch names this site as the primary, the other may have opened since.
+    Heartbeat heartbeat = readHeartbeat(site.getOther());
+    long position = heartbeat.writeMicros();
     ShardCopy copy =
         new ShardCopy(
             shard.index(),
@@ -61,7 +63,7 @@ record ShardCopyReader(Shard shard, Site site, SqlSession session) {
             control.serving() && !promotion.isPrepared(),
             standby ? readIncompleteReason(epoch) : "",
             standby ? readMismatch() : "",
-            readHeartbeat(site.getOther()).ageMillis());
+            heartbeat.ageMillis());
     return new SiteCopy(
         List.of(copy),
         List.of(epoch),

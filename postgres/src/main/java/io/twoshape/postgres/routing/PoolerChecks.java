@@ -13,6 +13,9 @@ final class PoolerChecks {
   /** The default of server_lifetime: PgBouncer replaces a connection before it would test it. */
   private static final int CHECK_DELAY_SECONDS_MIN = 3600;
 
+  /** A standby's link connections carry nothing else that would reveal a dead one. */
+  private static final int KEEPALIVE_SECONDS_MAX = 30;
+
   private static final int FIRST_RELEASE_THAT_KEEPS_TLS = 24;
 
   private final DatabaseUrl consoleUrl;
@@ -62,6 +65,14 @@ final class PoolerChecks {
             || readNumber("server_check_delay") >= CHECK_DELAY_SECONDS_MIN,
         "set server_check_delay = %s, or each connection is tested across the link in the pause"
             .formatted(CHECK_DELAY_SECONDS_MIN));
+    long idleSeconds = readNumber("tcp_keepidle");
+    long probeSeconds = readNumber("tcp_keepintvl") * readNumber("tcp_keepcnt");
+    require(
+        hasSetting("tcp_keepalive", "1")
+            && idleSeconds > 0
+            && probeSeconds > 0
+            && idleSeconds + probeSeconds <= KEEPALIVE_SECONDS_MAX,
+        "set tcp_keepalive = 1, tcp_keepidle = 5, tcp_keepintvl = 2 and tcp_keepcnt = 5, or a cutover can use dead link connections");
     require(
         hasSetting("so_reuseport", "0"),
         "with so_reuseport, keep the link's connections in a single process with --link-pgbouncer");

@@ -58,6 +58,9 @@ record LocalPgbouncer(Site site, Path directory, int port) {
     settings.put("pool_mode", "transaction");
     settings.put("server_login_retry", 0);
     settings.put("server_check_delay", 3600);
+    settings.put("tcp_keepidle", 5);
+    settings.put("tcp_keepintvl", 2);
+    settings.put("tcp_keepcnt", 5);
     settings.put("server_tls_sslmode", "disable");
     settings.put("default_pool_size", setup.poolSize());
     settings.put("max_client_conn", 100_000);
