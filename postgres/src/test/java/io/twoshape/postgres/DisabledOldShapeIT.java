@@ -55,7 +55,7 @@ final class DisabledOldShapeIT extends ShapeFixture {
         Phase.SITE_CUTOVER,
         WEIGHT_TABLE
             + """
-            ; ALTER TABLE t ADD fax text, ADD status text; CREATE INDEX ON t (weight);
+            ; ALTER TABLE t ADD fax varchar(9) COLLATE "C", ADD status text; CREATE INDEX ON t (weight);
             CREATE TABLE pickups AS SELECT 7 AS weight, 'a' AS note, 'b' AS fax;
             CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.status := ''seen''; RETURN NEW; END';
             CREATE TRIGGER touch BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION touch()
@@ -71,6 +71,8 @@ final class DisabledOldShapeIT extends ShapeFixture {
       assertThat(listWarnings()).isEmpty();
       assertRefused(oldApp, "EXECUTE read_weight", CLOSED);
       assertRefused(oldApp, "EXECUTE reset_fax", CLOSED);
+      oldApp.execute("PREPARE find_weight AS SELECT weight, fax FROM t WHERE weight = $1");
+      assertRefused(oldApp, "EXECUTE find_weight (5)", CLOSED);
       for (SqlSession straggler : List.of(oldApp, shard.connect(Site.A, "admin", "public"))) {
         for (String sql :
             List.of(
@@ -98,6 +100,8 @@ final class DisabledOldShapeIT extends ShapeFixture {
       assertThat(listProblemKeys(RowProblem.FAILED)).isEmpty();
 
       reopening.run();
+      assertThat(oldApp.queryTexts("EXECUTE find_weight (5)")).containsExactly("5");
+      oldApp.execute("DEALLOCATE find_weight");
       assertThat(oldApp.queryTexts("EXECUTE read_weight")).containsExactly("1");
       assertThat(oldApp.queryTexts("SELECT (weight, note, fax) FROM t ORDER BY id"))
           .containsExactly("(5,,)", "(2,c,)");
@@ -108,6 +112,10 @@ final class DisabledOldShapeIT extends ShapeFixture {
   @ValueSource(
       strings = {
         "CREATE PUBLICATION changes FOR TABLE t",
+        "CREATE VIEW totals AS SELECT count(t.*) FROM t",
+        "CREATE FUNCTION count_rows() RETURNS bigint RETURN (SELECT count(t.*) FROM t)",
+        "CREATE PROCEDURE load_row() LANGUAGE plpgsql AS 'DECLARE r record; BEGIN SELECT * INTO r FROM public.t; END'",
+        "CREATE PROCEDURE load_row() LANGUAGE plpgsql SET search_path = public AS 'BEGIN PERFORM * FROM t; END'",
         "CREATE POLICY visible ON t USING (t IS NOT NULL)",
         "CREATE TRIGGER audit AFTER UPDATE ON t FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION do_nothing()",
         "CREATE TRIGGER audit AFTER UPDATE ON t REFERENCING NEW TABLE AS saved EXECUTE FUNCTION do_nothing()",
@@ -125,6 +133,16 @@ final class DisabledOldShapeIT extends ShapeFixture {
     newApp.execute("UPDATE t SET grams = 6000");
     assertThat(oldApp.queryLong("SELECT weight FROM t")).isEqualTo(6);
     assertThat(listWarnings()).singleElement().asString().contains("reveals only its writers");
+  }
+
+  @Test
+  void oldColumnOfAUserDefinedTypeStaysReadable() {
+    migrateTo(
+        Phase.SITE_CUTOVER,
+        "CREATE TYPE size AS ENUM ('s'); CREATE TABLE t (id int PRIMARY KEY, size size); INSERT INTO t VALUES (1, 's')",
+        HEADER + "  - drop_column: {column: size}");
+    shard.takeStep(DISABLE);
+    assertThat(oldApp.queryTexts("SELECT size FROM t")).containsExactly("s");
   }
 
   @Test

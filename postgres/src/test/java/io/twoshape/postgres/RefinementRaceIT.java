@@ -98,6 +98,12 @@ final class RefinementRaceIT extends ShapeFixture {
           Save.createUpdate("unit = NULL", NOT_SPLIT, SPLIT.replace("Apt 4B|", "")),
           Save.createUpdate("scan_count = 1", SPLIT, SPLIT),
           PARTIAL_MERGE,
+          Save.createMerge(
+              "unit = NULL",
+              "scan_count = (SELECT CASE WHEN matched THEN length(concat($$O'Hare; $$, unit = 'a')) END FROM (SELECT true) AS flags (matched)), "
+                  + DENVER_FIELDS,
+              DENVER,
+              REFUSED),
           PARTIAL_MERGE.wrapStatement("DO $$ BEGIN EXECUTE 'ME' || substr($m$%s$m$, 3); END $$"),
           PARTIAL_MERGE.wrapStatement("PREPARE save_%%1$d AS %s; EXECUTE save_%%1$d"),
           PARTIAL_MERGE.wrapStatement(
@@ -192,6 +198,34 @@ final class RefinementRaceIT extends ShapeFixture {
       assertThat(error.isEmpty() ? readRow(id) : error)
           .as("row %d after %s", id, SAVES.get(id).statement())
           .isEqualTo(SAVES.get(id).lateResult());
+    }
+  }
+
+  @Test
+  void textOfABulkSaveIsParsedOnceForAllTriggers() {
+    String plan = readAddressPlan();
+    String secondSplit =
+        plan.substring(plan.indexOf("  - split_column"))
+            .replaceAll(
+                "\\b(street|unit|city|region|postal_code|country|address_unparsed|address(?=\\s+into))\\b",
+                "sender_$1");
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        TABLE
+            + "; ALTER TABLE t ADD sender_address text; INSERT INTO t SELECT generate_series(1, 5), '%1$s', 0, '%1$s'"
+                .formatted(TEXT),
+        plan + secondSplit + TABLE_ACCESS);
+    String columns = COLUMNS + ", " + COLUMNS.replaceAll("\\w+", "sender_$0");
+    String save = "UPDATE t SET (%1$s) = (%1$s) /* merge */".formatted(columns);
+    try (SqlSession admin = shard.connect(Site.A, "admin", "public")) {
+      admin.execute("BEGIN; SET LOCAL track_functions = 'all'");
+      admin.execute(save);
+      admin.execute("DO $$ BEGIN " + save + "; END $$");
+      // Those are the client's two texts, and the nested statement.
+      assertThat(
+              admin.queryLong(
+                  "SELECT pg_stat_get_xact_function_calls('twoshape.parse_merge_actions'::regproc)"))
+          .isEqualTo(3);
     }
   }
 

@@ -38,7 +38,11 @@ public record ReadGuards(ShapeLayout layout) {
       return Optional.of("only PostgreSQL 18 and later can refuse them");
     }
     return session
-        .queryTexts(Sql.loadScript("read-guard-blockers"), layout.stored().quoteName())
+        .queryTexts(
+            Sql.loadScript("read-guard-blockers"),
+            layout.stored().quoteName(),
+            layout.getViewSchema(),
+            listNames().stream().map(new RetiredColumns(layout)::getStoredName).toList())
         .stream()
         .findFirst();
   }
@@ -59,15 +63,7 @@ public record ReadGuards(ShapeLayout layout) {
    */
   String formatCreation() {
     String table = layout.stored().quoteName();
-    return listNames().stream()
-            .map(
-                name ->
-                    "ALTER TABLE %s ADD %s text GENERATED ALWAYS AS ((%s || tableoid::text)::int::text) VIRTUAL;\n"
-                        .formatted(
-                            table,
-                            Sql.quoteName(name),
-                            Sql.quoteText(CatalogTable.READ_GUARD_TEXT)))
-            .collect(Collectors.joining())
+    return listNames().stream().map(this::formatColumnCreation).collect(Collectors.joining())
         + """
         CREATE TRIGGER %1$s BEFORE UPDATE ON %2$s EXECUTE FUNCTION twoshape.refuse_old_default(%3$s, %4$s);
         ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$s;
@@ -77,6 +73,21 @@ public record ReadGuards(ShapeLayout layout) {
                 table,
                 Sql.quoteText(layout.quoteViewName()),
                 Sql.formatList(listNames(), Sql::quoteText));
+  }
+
+  /** It has the old column's type, which a statement that is prepared meanwhile keeps. */
+  private String formatColumnCreation(String name) {
+    return """
+        SELECT twoshape.run_script(format(
+          'ALTER TABLE %%s ADD %%I %%s %%s GENERATED ALWAYS AS (CASE WHEN (%%L || tableoid::text)::int = 0 THEN NULL::%%3$s END) VIRTUAL',
+          attrelid::regclass, %s, format_type(atttypid, atttypmod), 'COLLATE ' || nullif(attcollation, 0)::regcollation, %s))
+        FROM pg_attribute WHERE attrelid = %s AND attname = %s;
+        """
+        .formatted(
+            Sql.quoteText(name),
+            Sql.quoteText(CatalogTable.READ_GUARD_TEXT),
+            layout.stored().formatId(),
+            Sql.quoteText(new RetiredColumns(layout).formatRetiredName(name)));
   }
 
   String formatRemoval() {

@@ -48,7 +48,7 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF strpos(context, '"') > 0 OR current_query() COLLATE "C" ~* 'default|execute' THEN
     PERFORM twoshape.refuse_old_shape()
-    FROM regexp_replace(twoshape.read_running_texts(context), '''[^'']*''', '', 'g') AS script, unnest(TG_ARGV[1:]) AS name
+    FROM regexp_replace(twoshape.read_running_texts(current_query(), context), '''[^'']*''', '', 'g') AS script, unnest(TG_ARGV[1:]) AS name
     WHERE script ~* ('[\s,("]' || twoshape.format_name_pattern(name)
                      || '"?(?:\s*=\s*|\s*(?:,[^()]*)?\)\s*=\s*(?:ROW\s*)?\((?:[^;]*,)?\s*)DEFAULT\M')
       AND NOT (EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(TG_ARGV[0]) AND attname = name)
