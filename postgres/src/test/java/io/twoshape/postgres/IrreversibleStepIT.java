@@ -1,5 +1,6 @@
 package io.twoshape.postgres;
 
+import io.twoshape.expectedfailure.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -146,6 +147,21 @@ final class IrreversibleStepIT extends ShapeFixture {
     migrateTo(Phase.SITE_CUTOVER, WEIGHT_TABLE, HEADER + "  - rename_table: {to: parcels}\n");
     assertThat(shard.requestGates(new Transition.DisableOldShape()))
         .startsWith("the old shape cannot be disabled");
+  }
+
+  @Test
+  @ExpectedFailure("the epoch is active after DDL that followed its trial")
+  void ddlAfterTheLastTrialLeavesNoEpochPending() {
+    migrateTo(Phase.SITE_CUTOVER, WEIGHT_TABLE, GRAMS_PLAN);
+    Transition contract = prepareStep(Step.CONTRACT);
+    shard.awaitGates(contract);
+    executeAsAdmin(Obstacle.STORED_ROW.creation);
+    shard.commitTransition(contract);
+    shard.waitUntil(
+        () -> shard.hasEpoch(Site.A) || shard.listProblems().toString().contains("history"));
+    assertThat(shard.hasEpoch(Site.A))
+        .as("the epoch is active after DDL that followed its trial")
+        .isTrue();
   }
 
   private Transition prepareStep(Step step) {

@@ -1,5 +1,7 @@
 package io.twoshape.postgres;
 
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.postgres.sql.Sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -193,6 +195,56 @@ final class LockDeadlineIT extends ShapeFixture {
     step.interrupt();
 
     awaitCondition("NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = " + processId + ")");
+  }
+
+  @Test
+  void queryOfDependentsDoesNotDeadlockWithTruncate() {
+    shard.createTables(PARTITIONED_TABLE + "; CREATE INDEX ON t ((weight + 1))");
+    holder.execute("BEGIN; LOCK ONLY t");
+    SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
+    CompletableFuture<Void> query =
+        CompletableFuture.runAsync(
+            () ->
+                driver.execute(
+                    Sql.loadScript("replaced-dependents"),
+                    "public.t",
+                    List.of("weight"),
+                    List.of(),
+                    List.of(),
+                    List.of()),
+            Thread::startVirtualThread);
+    awaitWaitTime("t", "0", query);
+
+    holder.execute("LOCK t NOWAIT; TRUNCATE t; COMMIT");
+
+    query.join();
+  }
+
+  @Test
+  @ExpectedFailure("the old shape is enabled beside a reader")
+  void rollbackOfADisabledShapeNeedsNoLock() {
+    migrateTo(Phase.SITE_CUTOVER, WEIGHT_TABLE, GRAMS_PLAN);
+    shard.takeStep(new Transition.DisableOldShape());
+    holder.execute("BEGIN; SELECT FROM t");
+    shard.commitTransition(new Transition.EnableOldShape());
+    shard.waitUntil(
+        () -> shard.hasEpoch(Site.A) || shard.listProblems().toString().contains("lock timeout"));
+    assertThat(shard.hasEpoch(Site.A)).as("the old shape is enabled beside a reader").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("the result of a save beside a foreign key's check")
+  void saveOfAnUnchangedUniqueValueDoesNotWaitForAForeignKey() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE + "; ALTER TABLE t ADD UNIQUE (note); CREATE TABLE events (id int REFERENCES t)",
+        GRAMS_PLAN);
+    stopDriver();
+    holder.execute("BEGIN; INSERT INTO events VALUES (1)");
+    oldApp.execute("SET lock_timeout = '100ms'");
+    assertThat(catchThrowable(() -> oldApp.execute("UPDATE t SET weight = 6, note = note")))
+        .as("the result of a save beside a foreign key's check")
+        .isNull();
   }
 
   private void takeStepBesideHolder(Transition step, String statement) {

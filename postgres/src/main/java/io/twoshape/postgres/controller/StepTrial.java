@@ -27,10 +27,16 @@ final class StepTrial {
   /** It is half of the time that {@link InstallBackoff} gives the step itself. */
   static final Duration TIMEOUT = InstallBackoff.TIMEOUT_MAX.dividedBy(2);
 
-  /** A failure can also end without DDL, as a lock timeout does. Any other doubles this. */
+  /**
+   * A failure can also end without DDL, and an application may run DDL all the time. So both repeat
+   * the trial, after this delay. It doubles while the outcome stays the same.
+   */
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
   private static final int RETRY_DOUBLINGS_MAX = 6;
+
+  /** This many equal trials of one command may follow a change of a catalog at once. */
+  private static final int UNDELAYED_SUCCESS_COUNT = 3;
 
   /**
    * The plan's SQL can name any object. Temporary ones are left out, because applications create
@@ -74,7 +80,7 @@ final class StepTrial {
 
   private final ShardTerm term;
   private @Nullable Result last;
-  private int failureCount;
+  private int repeatCount;
   private long breakEndNanos = System.nanoTime();
   private long retryNanos;
 
@@ -112,14 +118,8 @@ final class StepTrial {
     Map<Site, Long> versions =
         Map.copyOf(
             Maps.transformValues(sessions, session -> session.queryLong(CATALOG_VERSION_QUERY)));
-    Result result = last;
-    boolean isSame =
-        result != null
-            && result.requestId() == requestId
-            && result.catalogVersions().equals(versions);
-    if (result != null
-        && isSame
-        && (result.failure() == null || System.nanoTime() - retryNanos < 0)) {
+    Result result = last != null && last.requestId() == requestId ? last : null;
+    if (result != null && !isDue(result, versions)) {
       return describeResult(result);
     }
     if (System.nanoTime() - breakEndNanos < 0
@@ -146,11 +146,25 @@ final class StepTrial {
     if (failure.isEmpty() && standby != null) {
       failure = tryScript(primarySite.getOther(), standby, script);
     }
-    boolean isLockTimeout = failure.filter(Failure::isLockTimeout).isPresent();
-    failureCount = isSame && !isLockTimeout ? Math.min(failureCount + 1, RETRY_DOUBLINGS_MAX) : 0;
-    retryNanos = breakEndNanos + (RETRY_DELAY.toNanos() << failureCount);
+    boolean isRepeated =
+        result != null
+            && Objects.equals(result.failure(), failure.orElse(null))
+            && failure.filter(Failure::isLockTimeout).isEmpty();
+    repeatCount = isRepeated ? repeatCount + 1 : 0;
+    retryNanos =
+        breakEndNanos + (RETRY_DELAY.toNanos() << Math.min(repeatCount, RETRY_DOUBLINGS_MAX));
     last = new Result(next, requestId, versions, failure.orElse(null));
     return describeResult(last);
+  }
+
+  private boolean isDue(Result result, Map<Site, Long> catalogVersions) {
+    boolean hasChanged = !result.catalogVersions().equals(catalogVersions);
+    boolean hasDelayEnded = System.nanoTime() - retryNanos >= 0;
+    // Filling the lock table takes seconds, and its remedy is a restart, which changes the version.
+    return result.failure() == null
+            || result.failure().sqlState().equals(DatabaseException.OUT_OF_MEMORY)
+        ? hasChanged && (repeatCount < UNDELAYED_SUCCESS_COUNT || hasDelayEnded)
+        : hasChanged || hasDelayEnded;
   }
 
   /** Returns the ids of the tables that the step from {@code current} to {@code next} changes. */

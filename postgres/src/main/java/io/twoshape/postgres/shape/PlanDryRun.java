@@ -354,6 +354,10 @@ public record PlanDryRun(SqlSession session, ShapeLayout layout, List<ShapeLayou
           if (!DriverSchema.isCreated(session)) {
             session.execute(DriverSchema.formatCreation("", 0, 0, true));
           }
+          // TRUNCATE locks the table before its partitions, and pg_partition_tree only the latter.
+          session.execute(
+              "SELECT twoshape.run_script(format('LOCK ONLY %s IN ACCESS SHARE MODE', oid::regclass)) FROM pg_class WHERE oid = to_regclass(?) AND relkind = 'p' AND has_table_privilege(oid, 'SELECT')",
+              layout.stored().quoteName());
           return action.get();
         });
   }

@@ -2,7 +2,12 @@
 -- Parameters: the table; those columns; the widened ones among them; and the table and the name of each column that the
 -- whole plan replaces.
 WITH plan (table_id, replaced, widened) AS (SELECT ?::regclass, ?::name[], ?::name[]),
-tables AS (SELECT table_id AS oid FROM plan UNION SELECT relid FROM plan, pg_partition_tree(table_id)),
+-- pg_partition_tree would keep the partitions' locks while a definition waits for the table's, and deadlock with TRUNCATE.
+tables AS (
+  WITH RECURSIVE tree (oid) AS (
+    SELECT table_id::oid FROM plan
+    UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class ON pg_class.oid = inhrelid AND relispartition)
+  TABLE tree),
 objects (catalog, id, relation_id, name, kind, index_id, definition) AS MATERIALIZED (
   SELECT coalesce(key.tableoid, pg_class.tableoid), coalesce(key.oid, indexrelid), indrelid, relname,
     CASE WHEN indisunique THEN 'UNIQUE_INDEX' ELSE 'INDEX' END,
