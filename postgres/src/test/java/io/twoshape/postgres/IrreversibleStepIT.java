@@ -1,11 +1,11 @@
 package io.twoshape.postgres;
 
-import io.twoshape.expectedfailure.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;

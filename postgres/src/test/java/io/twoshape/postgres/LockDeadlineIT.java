@@ -1,7 +1,5 @@
 package io.twoshape.postgres;
 
-import io.twoshape.expectedfailure.ExpectedFailure;
-import io.twoshape.postgres.sql.Sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,7 +8,9 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.shape.ShapeScripts;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -237,7 +237,8 @@ final class LockDeadlineIT extends ShapeFixture {
   void saveOfAnUnchangedUniqueValueDoesNotWaitForAForeignKey() {
     migrateTo(
         Phase.DUAL_SHAPE,
-        WEIGHT_TABLE + "; ALTER TABLE t ADD UNIQUE (note); CREATE TABLE events (id int REFERENCES t)",
+        WEIGHT_TABLE
+            + "; ALTER TABLE t ADD UNIQUE (note); CREATE TABLE events (id int REFERENCES t)",
         GRAMS_PLAN);
     stopDriver();
     holder.execute("BEGIN; INSERT INTO events VALUES (1)");

@@ -109,7 +109,12 @@ public final class EpochInstaller extends Reconciler {
     return Optional.ofNullable(report).filter(_ -> !isSilent());
   }
 
-  boolean isSilent() {
+  /** A database that only stalls is silent too, but has not failed a poll. */
+  boolean isUnreachable() {
+    return isSilent() && findProblem().isPresent();
+  }
+
+  private boolean isSilent() {
     return getSilence().compareTo(REPORT_AGE_MAX) >= 0;
   }
 

@@ -369,7 +369,7 @@ public final class ShardController {
   }
 
   private boolean isStandbyReachable() {
-    return !getSteps(getEpoch().primarySite().getOther()).installer().isSilent();
+    return !getSteps(getEpoch().primarySite().getOther()).installer().isUnreachable();
   }
 
   private boolean isStreaming() {
