@@ -161,8 +161,10 @@ final class StepTrial {
     boolean hasChanged = !result.catalogVersions().equals(catalogVersions);
     boolean hasDelayEnded = System.nanoTime() - retryNanos >= 0;
     // Filling the lock table takes seconds, and its remedy is a restart, which changes the version.
-    return result.failure() == null
-            || result.failure().sqlState().equals(DatabaseException.OUT_OF_MEMORY)
+    boolean needsChange =
+        result.failure() == null
+            || result.failure().sqlState().equals(DatabaseException.OUT_OF_MEMORY);
+    return needsChange
         ? hasChanged && (repeatCount < UNDELAYED_SUCCESS_COUNT || hasDelayEnded)
         : hasChanged || hasDelayEnded;
   }
