@@ -3,6 +3,7 @@ package io.twoshape.postgres;
 import static io.twoshape.postgres.MoveFixture.CUTOVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
@@ -11,6 +12,7 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.routing.FrontOptions;
 import io.twoshape.postgres.routing.PoolRouter;
 import io.twoshape.postgres.sql.Sql;
@@ -24,6 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
@@ -235,6 +239,34 @@ final class TwoTierRouteIT {
     move.runSql(Site.A, "admin", "ALTER ROLE twoshape CREATEDB");
     shard.awaitGates(CUTOVER);
     assertThat(listLinkPorts(front)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the error of a request that waited in the stalled PgBouncer")
+  void stallOfThePgBouncerBesideTheSourceFailsNoRequest() throws Exception {
+    List<String> pids = List.of("" + startDatabaseSide(Site.B, "").getProcess().pid());
+    TestPooler front = startPooler(LINK_SETTINGS);
+    startFrontRouter(front, "app", Optional.empty());
+    move.prepareCutover();
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    try (SqlSession client =
+        SqlSession.createWithoutSettings(front.createUrl(POOL, "app"), TIMEOUT)) {
+      shard.awaitGates(MoveFixture.ROLLBACK);
+      client.execute("BEGIN; INSERT INTO public.notes VALUES (1)");
+      TestServer.sendSignal("-STOP", pids);
+      Future<Throwable> error;
+      try {
+        error =
+            CompletableFuture.supplyAsync(
+                () -> catchThrowable(() -> client.execute("COMMIT")), Thread::startVirtualThread);
+        shard.rollBackTo(Phase.READ_FLIP);
+      } finally {
+        TestServer.sendSignal("-CONT", pids);
+      }
+      assertThat(error.get())
+          .as("the error of a request that waited in the stalled PgBouncer")
+          .isNull();
+    }
   }
 
   @Test
