@@ -10,3 +10,10 @@
 Reading the row's `xmax` alone was rejected: it shows no lock for a change inside a released savepoint. Such a transaction, or a superuser's, that begins between the drain and the handover still holds the target, and status names the cause.
 
 **Test.** `OpenGrantIT`.
+
+**Open.** `grantThatCannotBeTerminatedDoesNotKeepTheTargetClosed` shows both remaining cases. These options were rejected by reasoning:
+
+- One transaction that holds the row from the drain to the opening. A frozen leader would then hold it, and the superuser's statement would fail.
+- An opening that changes a role's members instead of the row. It needs `CREATEROLE`, and `PUBLIC` cannot be a member.
+
+The reverse, a `GRANT CONNECT` that opens the standby until the next check, also remains. A database default that fails each login, such as a missing `local_preload_libraries`, would stop superusers too, and the driver cannot exempt them.

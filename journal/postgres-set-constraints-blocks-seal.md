@@ -20,4 +20,7 @@ That transaction blocks each seal until it ends (`triggerThatDefersConstraintsDo
 
 **Cost.** A commit in a procedure, or in a query with that word, inserts a second marker.
 
-**Since 0.5.0,** the open case is listed as [a limit that no fix can remove](../docs/guarantees.md#limits-that-no-fix-can-remove), and has no expected-failure test.
+**Later: both were fixed with a held cursor.** PostgreSQL runs the query of a cursor `WITH HOLD` at the commit, after the deferred triggers, and also in read-only mode. `SET CONSTRAINTS` does not affect it.
+So wherever the trigger cannot be sure that it runs in the commit, it declares such a cursor, whose query takes the lock. Both tests above now pass.
+The cursor does not replace the trigger, because `PREPARE TRANSACTION` refuses a transaction that has declared one. That now happens to the two cases above, with an error before anything is prepared.
+A session keeps at most one such cursor. A transaction that runs `CLOSE ALL` after the cursor's declaration still commits without the lock (`commitAfterCloseAllInReadOnlyModeAppliesOnlyIfItIsAnswered`).
