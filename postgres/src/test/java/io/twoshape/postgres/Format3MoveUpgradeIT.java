@@ -58,6 +58,22 @@ final class Format3MoveUpgradeIT extends Format3Fixture {
     finishMove(true);
   }
 
+  @Test
+  void rollbackWaitsUntilTheStreamsCarryTheDriversNewTables() throws Exception {
+    restoreMove("site-cutover");
+    try (SqlSession standby = shard.connect(Site.A, "twoshape", "public")) {
+      DriverSchema.upgradeSchema(standby, shard.shard.formatIdentity(Site.A));
+      // The driver adds only an empty table to the stream.
+      standby.execute("INSERT INTO twoshape.bypassed_tables VALUES (99)");
+      startUpgradedDriver();
+      shard.waitUntil(
+          () -> shard.requestGates(MoveFixture.ROLLBACK).contains("all of twoshape's tables"));
+
+      standby.execute("DELETE FROM twoshape.bypassed_tables");
+    }
+    shard.rollBackTo(Phase.READ_FLIP);
+  }
+
   @ParameterizedTest
   @CsvSource({"site-cutover, true", "disabled, false"})
   void standbyThatMissesTheUpgradeAndTheContractCatchesUp(String state, boolean hasQueuedRow)

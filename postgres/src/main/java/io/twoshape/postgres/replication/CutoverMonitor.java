@@ -171,6 +171,15 @@ public final class CutoverMonitor extends Inspector<CutoverMonitor.Inspection> {
         blockers.isEmpty()
             ? "SELECT twoshape.list_unverified_tables()"
             : "SELECT table_name FROM twoshape.list_fingerprints() WHERE NOT is_verified ORDER BY 1";
+    // An upgrade adds such tables to a running move, and no verification covers them.
+    for (Site site : Site.values()) {
+      if (!getSession(site)
+          .queryTexts("SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate = 'r'")
+          .containsAll(DriverSchema.PUBLISHED_TABLES)) {
+        blockers.add(
+            term.shard().locateMessage(site, "the stream does not carry all of twoshape's tables yet"));
+      }
+    }
     // Only a heartbeat reveals a commit that the stream has missed while there was no leader.
     if (!followsHeartbeat) {
       blockers.add(term.shard().locateMessage(primary, "no heartbeat has reached the standby yet"));
