@@ -8,6 +8,6 @@
 
 **Fix.** Beside a file, the driver follows a rename once the stream has failed twice, unless a step of the file is what fails. It leaves the set of indexes alone, because the stream may still change it.
 
-**Remaining.** If the file also renames a partition behind that write, the driver cannot tell the two renames apart. It undoes both, and the operator must rename the job's table by hand. This was read from the code.
+**Remaining.** If the file also renames a partition behind that write, the driver cannot tell the two renames apart. It undoes both, and copies both tables again. The command and a cutover then passed in two trials.
 
 **Test.** `DdlIT.jobCanRenameAPartitionWhileAFileRuns`.

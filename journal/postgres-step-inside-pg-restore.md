@@ -10,6 +10,8 @@
 
 **Rejected.** A trigger, an index or a policy as the marker: with several jobs, any of them can precede the table's triggers. A grant: `--no-acl` never restores it.
 
-**Remaining.** A dump of 0.4.0 has no marker, so its restore still needs stopped control nodes.
+A dump of an earlier release has no marker. Its upgrade waits for one of the driver's triggers, which a restore with one job creates after every row and index.
 
-**Test.** `RestoredContractIT.cleanupOrDiscardWaitsForTheEndOfARestore`.
+**Remaining.** With several jobs, such a dump's trigger can come early.
+
+**Tests.** `RestoredContractIT.cleanupOrDiscardWaitsForTheEndOfARestore` and `DriverSchemaIT.earlierFormatIsNotUpgradedInsideItsRestore`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import org.junit.jupiter.api.Test;
 
@@ -18,5 +19,29 @@ final class DriverSchemaIT {
           .hasMessageContaining("division by zero");
       assertThat(DriverSchema.isCreated(session)).isFalse();
     }
+  }
+
+  @Test
+  void earlierFormatIsNotUpgradedInsideItsRestore() throws Exception {
+    TestServer server = TestServer.getShared(Site.A);
+    String database = server.createDatabase();
+    String dump = DrivenShard.readDump("release-0.4.0/contract.sql.gz");
+    int triggersIndex = dump.indexOf("\nCREATE TRIGGER \"!twoshape_retired_insert");
+    try (SqlSession admin = server.connect(database, "admin");
+        SqlSession driver = server.connect(database, "twoshape")) {
+      runScript(admin, dump.substring(0, triggersIndex));
+      String identity = driver.queryTexts("SELECT identity FROM twoshape.control").getFirst();
+      assertThatThrownBy(() -> DriverSchema.upgradeSchema(driver, identity))
+          .hasMessageContaining("finish the restore");
+
+      runScript(admin, dump.substring(triggersIndex));
+      DriverSchema.upgradeSchema(driver, identity);
+
+      assertThat(DriverSchema.readControlRow(driver, identity)).isPresent();
+    }
+  }
+
+  private static void runScript(SqlSession session, String script) {
+    session.execute("DO " + Sql.quoteText("BEGIN EXECUTE " + Sql.quoteText(script) + "; END"));
   }
 }

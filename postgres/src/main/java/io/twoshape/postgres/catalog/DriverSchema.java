@@ -132,6 +132,10 @@ public final class DriverSchema {
           IF (SELECT count(*) > 1 FROM twoshape.control) THEN
             RAISE 'a restore has added a row to twoshape.control; delete the one with the lower script_epoch';
           END IF;
+          -- These formats have no restore_marker. With one job, a restore creates the triggers after every row and index.
+          IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'twoshape.epochs'::regclass AND tgname = 'run_scripts') THEN
+            RAISE 'schema twoshape lacks its triggers; finish the restore of this database';
+          END IF;
           UPDATE twoshape.control SET format_version = 2 WHERE format_version = 1 AND identity = %1$s;
           IF FOUND THEN
             EXECUTE %2$s;

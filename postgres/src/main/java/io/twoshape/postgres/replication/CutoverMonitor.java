@@ -177,7 +177,8 @@ public final class CutoverMonitor extends Inspector<CutoverMonitor.Inspection> {
           .queryTexts("SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate = 'r'")
           .containsAll(DriverSchema.PUBLISHED_TABLES)) {
         blockers.add(
-            term.shard().locateMessage(site, "the stream does not carry all of twoshape's tables yet"));
+            term.shard()
+                .locateMessage(site, "the stream does not carry all of twoshape's tables yet"));
       }
     }
     // Only a heartbeat reveals a commit that the stream has missed while there was no leader.
