@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.RowProblem;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import java.lang.management.ManagementFactory;
@@ -227,6 +228,19 @@ final class RefinementRaceIT extends ShapeFixture {
                   "SELECT pg_stat_get_xact_function_calls('twoshape.parse_merge_actions'::regproc)"))
           .isEqualTo(3);
     }
+  }
+
+  @Test
+  @ExpectedFailure("the error of the action that assigns no field")
+  void rowThatTakesAnotherActionOfAPartialMergeIsSaved() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        TABLE + "; INSERT INTO t VALUES (1, '%s')".formatted(TEXT),
+        readAddressPlan() + TABLE_ACCESS);
+    assertThat(
+            trySave(Save.createMerge("address_unparsed = NULL", "scan_count = 1", SPLIT, SPLIT), 1))
+        .as("the error of the action that assigns no field")
+        .isEmpty();
   }
 
   @Test

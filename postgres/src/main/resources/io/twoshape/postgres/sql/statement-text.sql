@@ -41,14 +41,22 @@ BEGIN
 END $$;
 
 -- See ReadGuards. The arguments are the view's name, and then the old names. The view can have such a name too.
+-- The client's text can have thousands of statements, so only the first of them reads it.
 CREATE OR REPLACE FUNCTION twoshape.refuse_old_default() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
+  setting_name constant text := 'twoshape.checked_text_' || TG_RELID;
+  text_id constant text := extract(epoch FROM statement_timestamp());
+  client_text text;
   context text;
 BEGIN
+  IF current_setting(setting_name, true) IS DISTINCT FROM text_id THEN
+    client_text := current_query();
+    PERFORM set_config(setting_name, text_id, true);
+  END IF;
   GET DIAGNOSTICS context = PG_CONTEXT;
-  IF strpos(context, '"') > 0 OR current_query() COLLATE "C" ~* 'default|execute' THEN
+  IF strpos(context, '"') > 0 OR client_text COLLATE "C" ~* 'default|execute' THEN
     PERFORM twoshape.refuse_old_shape()
-    FROM regexp_replace(twoshape.read_running_texts(current_query(), context), '''[^'']*''', '', 'g') AS script, unnest(TG_ARGV[1:]) AS name
+    FROM regexp_replace(twoshape.read_running_texts(client_text, context), '''[^'']*''', '', 'g') AS script, unnest(TG_ARGV[1:]) AS name
     WHERE script ~* ('[\s,("]' || twoshape.format_name_pattern(name)
                      || '"?(?:\s*=\s*|\s*(?:,[^()]*)?\)\s*=\s*(?:ROW\s*)?\((?:[^;]*,)?\s*)DEFAULT\M')
       AND NOT (EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(TG_ARGV[0]) AND attname = name)
