@@ -76,6 +76,21 @@ final class IrreversibleStepIT extends ShapeFixture {
   }
 
   @Test
+  void eventTriggerThatLogsDdlHoldsNoStep() {
+    migrateTo(Phase.SITE_CUTOVER, WEIGHT_TABLE + "; CREATE TABLE ddl_log (tag text)", GRAMS_PLAN);
+    executeAsAdmin(
+        """
+        CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+        AS $$ BEGIN INSERT INTO public.ddl_log VALUES (tg_tag); END $$;
+        CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()
+        """);
+    assertThat(awaitResult(prepareStep(Step.CONTRACT), "has failed")).isEmpty();
+    shard.advanceTo(Phase.CONTRACT);
+    shard.cleanUp();
+    assertThat(owner.queryTexts("TABLE ddl_log")).contains("DROP VIEW");
+  }
+
+  @Test
   void planCheckRefusesATableThatCannotGetAColumn() {
     shard.createTables(
         """

@@ -75,6 +75,25 @@ final class LockDeadlineIT extends ShapeFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"t_low", "t_high"})
+  void repairBlocksNoClientWhileItWaitsForAVacuum(String partition) {
+    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, GRAMS_PLAN);
+    stopDriver();
+    owner.execute("ALTER TABLE t ENABLE TRIGGER USER");
+    holder.execute("BEGIN; LOCK " + partition + " IN SHARE UPDATE EXCLUSIVE MODE");
+    shard.startNextTerm();
+    AtomicReference<List<String>> modes = new AtomicReference<>(List.of());
+    String query =
+        """
+        WITH locks AS MATERIALIZED (
+          SELECT pg_locks.* FROM pg_locks JOIN pg_database ON oid = database AND datname = current_database())
+        SELECT mode FROM locks WHERE pid IN (SELECT pid FROM locks WHERE relation = ?::regclass AND NOT granted)
+        """;
+    shard.waitUntil(() -> !modes.updateAndGet(_ -> admin.queryTexts(query, partition)).isEmpty());
+    assertThat(modes.get()).doesNotContain("ShareRowExclusiveLock");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT twoshape.lock_tables('{t}', '{t_v2.t}')",

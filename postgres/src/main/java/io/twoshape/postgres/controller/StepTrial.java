@@ -66,6 +66,10 @@ final class StepTrial {
   private static final String HAS_MANY_RESERVED_NAMES =
       "SELECT count(*) > 500 FROM pg_constraint WHERE conname = 'reserved_by_twoshape'";
 
+  /** The standby's apply worker fires no ordinary event trigger. */
+  private static final String APPLY_WORKER_ROLE =
+      "SELECT twoshape.try_setting('session_replication_role', 'replica'); ";
+
   /** Why the epoch {@code next} must not commit. {@code message} names the database. */
   record Blocker(Epoch next, String message) {}
 
@@ -144,7 +148,7 @@ final class StepTrial {
         System.nanoTime() + InstallBackoff.computeBreak(System.nanoTime() - startNanos).toNanos();
     SqlSession standby = sessions.get(primarySite.getOther());
     if (failure.isEmpty() && standby != null) {
-      failure = tryScript(primarySite.getOther(), standby, script);
+      failure = tryScript(primarySite.getOther(), standby, APPLY_WORKER_ROLE + script);
     }
     boolean isRepeated =
         result != null

@@ -73,7 +73,8 @@ BEGIN
 END $$;
 
 -- Runs a script and undoes it, which also releases its locks. Both sites would run a write, so it refuses any.
-CREATE OR REPLACE FUNCTION twoshape.try_script(script text) RETURNS void LANGUAGE plpgsql AS $$
+-- With accepts_event_writes, it does not if an event trigger may have made that write.
+CREATE OR REPLACE FUNCTION twoshape.try_script(script text, accepts_event_writes boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   attempt_count_max constant int := 5;
   written_id regclass;
@@ -93,7 +94,9 @@ BEGIN
   WHERE pid = pg_backend_pid() AND relkind IN ('r', 'p')
     -- CREATE TABLE AS writes under another lock.
     AND (mode = 'RowExclusiveLock' OR mode = 'AccessExclusiveLock' AND pg_stat_get_xact_tuples_inserted(oid) > 0)
-    AND relnamespace::regnamespace::text !~ '^(pg_|twoshape)';
+    AND relnamespace::regnamespace::text !~ '^(pg_|twoshape)'
+    AND NOT (accepts_event_writes AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
+             AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D'));
   IF FOUND THEN
     RAISE '''sql'' may only define objects, but it writes table %', written_id USING ERRCODE = 'feature_not_supported';
   END IF;
@@ -111,7 +114,7 @@ DECLARE
   detail text;
 BEGIN
   BEGIN
-    PERFORM twoshape.try_script(script);
+    PERFORM twoshape.try_script(script, accepts_event_writes => true);
   EXCEPTION WHEN OTHERS OR query_canceled THEN
     GET STACKED DIAGNOSTICS state = RETURNED_SQLSTATE, message = MESSAGE_TEXT, detail = PG_EXCEPTION_DETAIL;
     -- The detail of another error may quote a row.
