@@ -16,6 +16,8 @@
 **Options for the backoff.** A doubling delay would also slow a step that needs many attempts to meet a gap between transactions, while contract keeps the old shape closed. A delay that is proportional to the attempt leaves the default of 50 ms in 300 as it was, and bounds the share for any other timeout.
 A cancel request instead of the check interval needs a new connection, which a dead leader cannot open.
 
+**A mistake.** A repair first called `change_table` for each partition in turn, and so waited 2 s for a vacuum while it held the table's lock. An independent tester found that. Every such wait now precedes the first lock that blocks a client.
+
 **Cost.** A step takes effect up to 8 s after its obstacle has gone. A constraint on a partitioned table now waits for its readers too. A table whose unique index has a new or a generated column is converted by the slower path, and skips the rows that a foreign key has locked.
 
 **Still open.**
@@ -23,6 +25,7 @@ A cancel request instead of the check interval needs a new connection, which a d
 - Enabling the old shape drops triggers, and so waits for every reader. Fencing the new shape first would leave neither version able to write.
 - A `BEFORE UPDATE` trigger makes PostgreSQL choose a row's lock by the assigned columns, so a save of an unchanged unique value conflicts with foreign keys. The trigger is what translates the write. A warning would refuse a very common schema, and fix nothing.
 - No order of requests gets two tables from transactions that take them in both orders without a break. Only ending a client's transaction would.
+- A repair of several partitions has one timeout for each. With one for all, its own work would leave the last partitions no time to wait.
 - A step on thousands of partitions still holds its lock for seconds, because it replaces each partition's triggers.
 
 **Tests.** `LockDeadlineIT` and `InstallBackoffTest`.
