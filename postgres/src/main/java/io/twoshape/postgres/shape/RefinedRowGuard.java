@@ -45,13 +45,18 @@ record RefinedRowGuard(ShapeLayout layout, Translation translation) {
                 new RowStamp(layout).formatTargetDifference(translation, "OLD"),
                 UpdateGuards.formatRestoration(translation.targets()),
                 formatMergeMarking());
+    // An unparsed row has crossed no refinement, so its fields are not read.
+    String hasNoText = "OLD.%s IS NULL".formatted(translation.targets().getLast().quoteName());
     String hasField =
         "num_nonnulls(%s) > 0".formatted(CatalogColumn.formatReferences("OLD", listFields()));
     return triggers.formatSmallTrigger(
             TableTriggers.FIRST_PREFIX,
             name,
             TableTriggers.formatUpdateEvent(List.of(translation.targets().getLast())),
-            List.of(renameReferences.apply(hasField), UpdateGuards.CLIENT_CONDITION),
+            List.of(
+                renameReferences.apply(hasNoText),
+                renameReferences.apply(hasField),
+                UpdateGuards.CLIENT_CONDITION),
             renameReferences.apply(statements))
         + listFields().stream()
             .map(
