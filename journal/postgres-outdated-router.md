@@ -11,4 +11,4 @@ A PgBouncer that registers from that address for the first time replaces one suc
 
 **Rejected, from the code of 0.4.0.** A gate that samples `pg_stat_activity`: after the upgrade, that router has a session for only a few milliseconds in each 250 ms.
 
-**Test.** `RouterAcknowledgementIT.routerOfAnEarlierReleaseHoldsTheGateUntilItIsReplaced`, with a session of that name in place of the old program.
+**Test.** `RouterAcknowledgementIT.routerOfAnEarlierReleaseHoldsTheGateUntilItIsReplaced`, with a session of that name in place of the old program. A run with the real 0.4.0 held the gate too, and its restart opened it.

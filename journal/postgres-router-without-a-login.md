@@ -23,4 +23,4 @@ One timeout of 5 s: while both sites answer that they are closed, errors serve a
 **Open.** A sole router that is killed in a pause leaves it, because PgBouncer has no timeout for `PAUSE`, and keeps it when the console disconnects. Its `query_wait_timeout` ends each client's wait (`PoolerIT.poolResumesIfItsOnlyRouterStopsInAPause`).
 The temporary `max_db_connections = 1` also makes PgBouncer close the idle connections of another database's roles while that database has a queue (`PoolerIT.pauseKeepsTheConnectionsOfOtherDatabases`). A limit in the pool's own line would need [two more `RELOAD`s](pgbouncer-interrupted-login.md), so no fix was tried.
 
-**Tests.** `RouterFaultsIT`, and `PoolerIT.pauseEndsAfterItsTimeoutAndRestoresTheSettings`. No test sends `SIGTERM` to a router's process inside a pause; `RouterFaultsIT` calls the method of its shutdown hook.
+**Tests.** `RouterFaultsIT`, and `PoolerIT.pauseEndsAfterItsTimeoutAndRestoresTheSettings`. `RouterFaultsIT` calls the method of the shutdown hook. In one manual run, a sole router got `SIGTERM` inside the pause, and no request failed.
