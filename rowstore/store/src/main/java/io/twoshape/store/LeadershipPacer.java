@@ -22,6 +22,15 @@ final class LeadershipPacer {
   /** Ends before the leader's warm-up does, so a shard that is not served in time stays away. */
   private static final Duration ACCEPTANCE_TIMEOUT = Duration.ofSeconds(12);
 
+  /**
+   * No replica answers some loads in time, such as bursts of large rows. So this long after its
+   * hold, the node accepts each shard for {@link #LATE_ACCEPTANCE_TIMEOUT}, which outlasts the
+   * warm-up.
+   */
+  private static final Duration LATE_ACCEPTANCE_DELAY = Duration.ofSeconds(30);
+
+  private static final Duration LATE_ACCEPTANCE_TIMEOUT = Duration.ofSeconds(25);
+
   private final StoreContext node;
   private final EventLoop loop;
   private final LocalReplicas replicas;
@@ -36,12 +45,14 @@ final class LeadershipPacer {
 
   private long stateStartNanos;
   private long updateNanos;
+  private long lastDegradedNanos;
 
   LeadershipPacer(StoreContext node, LocalReplicas replicas) {
     this.node = node;
     this.replicas = replicas;
     loop = node.loop();
     updateNanos = loop.nanoTime();
+    lastDegradedNanos = updateNanos;
   }
 
   void setAllDeferred(boolean deferred) {
@@ -66,6 +77,9 @@ final class LeadershipPacer {
     if (!allDeferred && !pacing && !condition.degraded()) {
       return;
     }
+    if (condition.degraded()) {
+      lastDegradedNanos = updateNanos;
+    }
     List<ShardContext> missingShards = listMissingShards();
     pacing = condition.degraded() || (pacing && !missingShards.isEmpty());
     boolean behindNow = condition.slow() && condition.backlogged();
@@ -85,10 +99,14 @@ final class LeadershipPacer {
 
   /** Takes the shards in rotation, since one may have to stay with its leader for a long time. */
   private void selectAcceptedShard(List<Integer> missingShards, boolean servingWell) {
+    Duration timeout =
+        loop.hasElapsed(LATE_ACCEPTANCE_DELAY, lastDegradedNanos)
+            ? LATE_ACCEPTANCE_TIMEOUT
+            : ACCEPTANCE_TIMEOUT;
     boolean acceptanceEnded =
         accepting
             && (!missingShards.contains(acceptedShard)
-                || loop.hasElapsed(ACCEPTANCE_TIMEOUT, stateStartNanos));
+                || loop.hasElapsed(timeout, stateStartNanos));
     if (!servingWell || missingShards.isEmpty() || acceptanceEnded) {
       accepting = false;
       stateStartNanos = loop.nanoTime();

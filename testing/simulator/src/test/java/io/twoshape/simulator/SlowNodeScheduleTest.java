@@ -89,6 +89,30 @@ class SlowNodeScheduleTest {
 
   @Test
   void shardsStayAwayWhileTheirMirroredRequestsAreNotServed() {
+    MessageFilter copies = giveUpShardsAndDropMirroredRequests();
+
+    runSeconds(55);
+    assertThat(listLedShards(first)).isEmpty();
+
+    copies.remove();
+    assertThat(runUntil(() -> listLedShards(first).size() == 3)).isLessThan(Duration.ofSeconds(25));
+  }
+
+  @Test
+  void shardsWhoseMirroredRequestsAreNeverServedReturnOneAtATime() {
+    var _ = giveUpShardsAndDropMirroredRequests();
+    runSeconds(55);
+
+    for (int count = 1; count <= 3; count++) {
+      int expectedCount = count;
+      Duration delay = runUntil(() -> listLedShards(first).size() >= expectedCount);
+      assertThat(delay).isBetween(Duration.ofSeconds(4), Duration.ofSeconds(25));
+    }
+    runSeconds(1);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  private MessageFilter giveUpShardsAndDropMirroredRequests() {
     sendRequests = () -> List.of(0, 3, 6).forEach(this::readShard);
     MessageFilter copies =
         world
@@ -102,12 +126,7 @@ class SlowNodeScheduleTest {
     hasBacklog = first::equals;
     runUntil(() -> listLedShards(first).isEmpty());
     hasBacklog = _ -> false;
-
-    runSeconds(55);
-    assertThat(listLedShards(first)).isEmpty();
-
-    copies.remove();
-    assertThat(runUntil(() -> listLedShards(first).size() == 3)).isLessThan(Duration.ofSeconds(25));
+    return copies;
   }
 
   @Test
