@@ -1,8 +1,10 @@
 package io.twoshape.cli.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.cli.support.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +40,33 @@ class RestoreIT {
         this::assertReplaceRemovesLaterUnparsedText);
   }
 
+  @Test
+  @ExpectedFailure("the import of the discarded shape's export")
+  void exportOfADiscardedShapeIsNotImportedInTheOtherUnit() throws IOException {
+    createTable("accounts", "{name: balance, type: integer}");
+    importLines(0, "accounts", List.of("{\"id\":\"k\",\"balance\":25}"));
+    startMigration(
+        "accounts",
+        "{transform: {columns: [balance], into: [{name: balance, type: integer}],"
+            + " up: {balance: balance * 100}, down: {balance: balance / 100}}}");
+    cluster.runCommand(0, "migrate advance --to dual-shape");
+    List<String> lines = exportLines("accounts", "v2");
+    cluster.runCommand(0, "migrate rollback --to baseline --force");
+    cluster.runCommand(0, "migrate discard --force");
+
+    assertThatCode(() -> importLines(2, "accounts", lines))
+        .as("the import of the discarded shape's export")
+        .doesNotThrowAnyException();
+  }
+
+  private void startMigration(String table, String operation) throws IOException {
+    Path plan =
+        Files.writeString(
+            directory.resolve("plan.yaml"),
+            "{name: p, table: %s, from: v1, to: v2, operations: [%s]}".formatted(table, operation));
+    cluster.runCommand(0, "migrate start " + plan);
+  }
+
   private void assertReplaceKeepsADroppedColumn() throws IOException {
     createTable("people", "{name: name, type: text}, {name: fax, type: text}");
     importLines(0, "people", List.of("{\"id\":\"k\",\"name\":\"Ann\",\"fax\":\"555\"}"));
@@ -57,12 +86,8 @@ class RestoreIT {
   private void assertRoundTripNeedsTheShape(String table, String operation, String options)
       throws IOException {
     List<String> expected = exportLines(table, "v1");
-    Path plan =
-        Files.writeString(
-            directory.resolve("plan.yaml"),
-            "{name: p, table: %s, from: v1, to: v2, operations: [%s]}".formatted(table, operation));
     Path file = directory.resolve(table + ".csv");
-    cluster.runCommand(0, "migrate start " + plan);
+    startMigration(table, operation);
     try {
       cluster.runCommand(0, "migrate advance --to dual-shape");
       cluster.runCommand(0, "export --shape v2 --table " + table + " --output " + file);

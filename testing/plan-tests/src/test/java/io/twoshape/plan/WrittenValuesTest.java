@@ -149,6 +149,19 @@ class WrittenValuesTest {
     row.finishMigration(Stage.DISCARDED).assertRow("v1", "{'net':1,'tare':2}");
   }
 
+  @Test
+  @ExpectedFailure("disagree")
+  void shapesAgreeAfterAConflictingWriteAfterARollback() {
+    StoredRow row =
+        new StoredRow(parseTable("net integer, tare integer"))
+            .runPlan(GROSS_WEIGHT)
+            .putRow("v2", "{'net_g':1750,'gross_g':2750}")
+            .enterStage(Stage.RETAINED)
+            .patchRow("v1", "{'tare':2}");
+
+    assertThat(row.findProblem(RowProblem.FAILED)).isNull();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

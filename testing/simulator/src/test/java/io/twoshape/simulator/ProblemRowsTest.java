@@ -337,6 +337,28 @@ class ProblemRowsTest {
   }
 
   @Test
+  @ExpectedFailure("the status names the kept values")
+  void statusNamesTheValuesThatARestoredShardHasKept() {
+    startCluster(1, 2);
+    writeCode("v1", "lossy", LOSSY_CODE);
+    advanceTo(Phase.SITE_CUTOVER);
+    Runnable restore = RestoredPurgeScheduleTest.backUpStoreNodes(harness);
+    writeCode("v1", "lossy", "7");
+    harness.runCommand(CONTRACT);
+    harness.waitUntil(
+        () -> !Transitions.isPurging(harness.epochs.getLatest()), () -> "the purge never ends");
+
+    restore.run();
+    writeCode("v2", "lossy", 420L);
+    harness.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(listProblems(RowProblem.LOSSY)).containsOnlyKeys("lossy");
+    assertThat(harness.cluster.findLeader(Group.CONTROL).findControl().getStatus().problems())
+        .as("the status names the kept values")
+        .anyMatch(problem -> problem.contains("migrate rows --lossy"));
+  }
+
+  @Test
   void checkedContractNeedsNoScanForLossyRows() {
     startCluster(1, 1);
     writeCode("v1", "exact", "420");

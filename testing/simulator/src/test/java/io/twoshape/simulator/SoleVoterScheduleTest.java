@@ -4,6 +4,7 @@ import static io.twoshape.simulator.ScriptedCluster.SETTINGS;
 import static io.twoshape.simulator.ScriptedCluster.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
@@ -116,6 +117,28 @@ class SoleVoterScheduleTest {
     runSeconds(20);
 
     assertThat(voter.findControl().getEpoch().number()).isEqualTo(restoredEpoch);
+  }
+
+  @Test
+  @ExpectedFailure("the restored control node forgets the command")
+  void controlVoterOnAnOldDiskKeepsACommandWhileItsLearnerIsDown() {
+    SimNode voter = controlNodes.getFirst();
+    var backup = cluster.copyDisks(List.of(voter));
+    Runnable restoreHistory = harness.raft.saveHistories(List.of(Group.CONTROL));
+    harness.runCommand(new Command.Pause());
+    var history = List.copyOf(voter.findControl().getHistory());
+    controlNodes.forEach(SimNode::losePower);
+    runSeconds(1);
+
+    restoreHistory.run();
+    cluster.restoreDisks(backup);
+    runSeconds(10);
+
+    assertThat(
+            cluster.findLeader(Group.CONTROL) == null
+                || voter.findControl().getHistory().containsAll(history))
+        .as("the restored control node forgets the command")
+        .isTrue();
   }
 
   @Test
