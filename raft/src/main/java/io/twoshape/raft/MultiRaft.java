@@ -199,6 +199,16 @@ public final class MultiRaft implements RaftHost {
   }
 
   @Override
+  public boolean isRestoreRuledOut() {
+    return node.getLog().getBootRecord().isRestoreRuledOut();
+  }
+
+  @Override
+  public void ruleOutRestore() {
+    node.getLog().getBootRecord().ruleOutRestore();
+  }
+
+  @Override
   public boolean isDiskHung() {
     return node.isDiskHung();
   }

@@ -59,6 +59,15 @@ public interface RaftHost {
   boolean isDiskTrusted();
 
   /**
+   * Returns whether {@link #ruleOutRestore} was called in this process, or in an earlier one whose
+   * boot record matches the log.
+   */
+  boolean isRestoreRuledOut();
+
+  /** Records the owner's evidence that its site does not run on an outdated backup. */
+  void ruleOutRestore();
+
+  /**
    * Writes to the log shortly, so that {@link #isDiskHung} also covers disk work that logs nothing.
    */
   void probeDisk();

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "confirm-primary",
     description =
-        "Let a primary site that has restarted during a move accept writes, while the other site is unreachable.")
+        "Let a primary site that has restarted accept writes, while the other site is unreachable.")
 final class ConfirmPrimaryCommand implements Callable<Integer> {
   private record Result(boolean writable, String message) {}
 

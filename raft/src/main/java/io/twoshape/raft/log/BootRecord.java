@@ -1,5 +1,6 @@
 package io.twoshape.raft.log;
 
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.MalformedDataException;
@@ -31,15 +32,16 @@ public final class BootRecord {
       long lineageId,
       WriteAheadLog.SyncPoint syncPoint,
       List<GroupState> groups,
-      Map<Integer, Long> lineageIdsByPeer) {}
+      Map<Integer, Long> lineageIdsByPeer,
+      @Since(2) boolean restoreRuledOut) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(BootRecord.class);
   private static final long UNKNOWN_LINEAGE_ID = 0;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Codec<Content> CODEC =
       Codec.addVersion(
           Codecs.derive(Content.class),
-          FORMAT_VERSION,
+          1,
           FORMAT_VERSION,
           version -> new MalformedDataException("unsupported boot record version " + version));
 
@@ -59,6 +61,8 @@ public final class BootRecord {
 
   /** The random id of the first segment that the lineage wrote. */
   private long lineageId = UNKNOWN_LINEAGE_ID;
+
+  private boolean restoreRuledOut;
 
   /** Reads the earlier process's record, and replaces it before this one can send a message. */
   BootRecord(BootMemory memory, WriteAheadLog writeAheadLog, Map<Integer, GroupLog> logs) {
@@ -86,6 +90,7 @@ public final class BootRecord {
       return;
     }
     lineageId = previous.lineageId();
+    restoreRuledOut = previous.restoreRuledOut();
     lineageIdsByPeer.putAll(previous.lineageIdsByPeer());
     previous.groups().forEach(group -> unopenedGroups.put(group.groupId(), group));
   }
@@ -130,6 +135,18 @@ public final class BootRecord {
     updateRecord();
   }
 
+  /** See {@link io.twoshape.raft.RaftHost#isRestoreRuledOut}. */
+  public boolean isRestoreRuledOut() {
+    return restoreRuledOut;
+  }
+
+  public void ruleOutRestore() {
+    if (!restoreRuledOut) {
+      restoreRuledOut = true;
+      updateRecord();
+    }
+  }
+
   public long getLineageId() {
     return lineageId;
   }
@@ -167,6 +184,6 @@ public final class BootRecord {
                 new GroupState(groupId, log.getHardState().getTerm(), log.findDurablePosition()));
           }
         });
-    memory.writeValue(CODEC.encode(new Content(lineageId, syncPoint, groups, lineageIdsByPeer)));
+    memory.writeValue(CODEC.encode(new Content(lineageId, syncPoint, groups, lineageIdsByPeer, restoreRuledOut)));
   }
 }

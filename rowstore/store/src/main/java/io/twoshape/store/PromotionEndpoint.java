@@ -45,6 +45,9 @@ public final class PromotionEndpoint {
    * shows when that has committed.
    */
   public void setPreparation(int promotionId, ShardCopy.Preparation preparation, int shardCount) {
+    if (preparation != ShardCopy.Preparation.NONE) {
+      watch.ruleOutRestore();
+    }
     for (ShardReplica replica : replicas.getAll()) {
       ShardLeader leader = replica.getLeader();
       if (leader != null && replica.getContext().index() < shardCount) {

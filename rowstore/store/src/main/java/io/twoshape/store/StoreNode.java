@@ -125,9 +125,13 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
             config.self,
             loop,
             network,
+            raft,
             mapFile::getMap,
             () -> getReplicas().stream().map(ShardReplica::getContext).toList(),
             this::onPromotionsChanged);
+    if (config.bootstrap || raft.isDiskTrusted()) {
+      promotions.ruleOutRestore();
+    }
     promotionEndpoint = new PromotionEndpoint(replicas, this, promotions, loop);
     traffic = new TrafficMeter(node.loop());
     new ReplicaWorkScheduler(
@@ -469,7 +473,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
         && epoch.primarySite() == node.self().site()
         && !getReplicas().isEmpty()) {
       return Optional.of(
-          "this site has restarted, and the other site may have been promoted; start that site, or run 'cluster confirm-primary' if it was not");
+          "this site has restarted, and the other site may have been promoted, or become the primary after a backup of these disks; start that site, or run 'cluster confirm-primary' if neither is true");
     }
     if (epoch.sealed() && !controlLink.hasControlLeader()) {
       return Optional.of("a cutover is undecided, and no control leader has answered");

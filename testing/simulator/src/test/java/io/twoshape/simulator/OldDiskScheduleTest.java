@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Result;
@@ -60,11 +59,41 @@ class OldDiskScheduleTest {
   }
 
   @Test
-  @ExpectedFailure("restored site serves as the primary")
   void isolatedSiteRestoredFromBeforeItsMoveServesNothing() {
     runSeconds(2);
     restoreIsolatedSite(() -> advanceTo(Phase.READ_FLIP));
     assertSiteADoesNotServe();
+
+    restartProcesses(cluster.getNodes(Site.A));
+    assertSiteADoesNotServe();
+  }
+
+  @Test
+  void siteWithoutAStandbyNeedsTheOperatorOnlyAfterAllItsStoreNodesRebooted() {
+    writeStatuses(1);
+    runSeconds(2);
+    cluster.getNodes(Site.B).forEach(SimNode::losePower);
+
+    for (SimNode node : storesAtA) {
+      cluster.restoreDisks(cluster.copyDisks(List.of(node)));
+      runSeconds(4);
+      assertThat(node.findStore().isSiteConfirmed()).isTrue();
+    }
+    restartProcesses(cluster.getNodes(Site.A));
+    runSeconds(4);
+    writeStatuses(1);
+
+    cluster.restoreDisks(cluster.copyDisks(cluster.getNodes(Site.A)));
+    assertSiteADoesNotServe();
+    assertThat(cluster.findLeader(Group.CONTROL).findControl().getStatus().problems())
+        .anyMatch(problem -> problem.contains("cluster confirm-primary --site a"));
+    harness.confirmPrimary(Site.A);
+    writeStatuses(1);
+  }
+
+  private void restartProcesses(List<SimNode> nodes) {
+    nodes.forEach(node -> node.getProcess().crash());
+    nodes.forEach(node -> cluster.restartNode(node, false));
   }
 
   @ParameterizedTest
@@ -114,7 +143,7 @@ class OldDiskScheduleTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacedReplicasOnOldDisksTrustNoPeerThatMissedTheChange(boolean reachesControlNodes) {
-    List<SimNode> successors = restoreReplacedReplicas();
+    List<SimNode> successors = restoreReplacedReplicas(List.of());
     if (reachesControlNodes) {
       world.getNetwork().heal();
       world.getNetwork().partition(listIds(storesAtA), listIds(successors));
@@ -125,8 +154,18 @@ class OldDiskScheduleTest {
     finishMigration();
   }
 
-  /** Cuts off site A's first store nodes, replaces them, and restores two on their old disks. */
-  private List<SimNode> restoreReplacedReplicas() {
+  @Test
+  void replacedReplicasOnOldDisksTrustNoStandbyThatMissedTheChange() {
+    var _ = restoreReplacedReplicas(storesAtB);
+
+    assertFormerReplicasElectNoLeader();
+  }
+
+  /**
+   * Replaces site A's store nodes, and restores two on their old disks. They reach only the third
+   * and {@code witnesses}, which were cut off meanwhile.
+   */
+  private List<SimNode> restoreReplacedReplicas(List<SimNode> witnesses) {
     advanceTo(Phase.DUAL_SHAPE);
     List<SimNode> restored = storesAtA.subList(0, 2);
     Map<SimNode, SimDisk> backup = cluster.copyDisks(restored);
@@ -134,6 +173,7 @@ class OldDiskScheduleTest {
     List<SimNode> successors =
         storesAtA.stream().map(_ -> cluster.startNewNode(NodeInfo.Role.STORE, Site.A)).toList();
     world.getNetwork().isolate(cutOff.getId());
+    partitionNodes(witnesses);
     successors.forEach(node -> harness.runCommand(new Command.AddNode(node.getInfo())));
     harness.runCommand(new Command.RemoveNode(cutOff.getId()));
     restored.forEach(node -> harness.runCommand(new Command.DrainNode(node.getId())));
@@ -142,13 +182,14 @@ class OldDiskScheduleTest {
     restored.forEach(SimNode::losePower);
     runSeconds(1);
     world.getNetwork().heal();
-    world
-        .getNetwork()
-        .partition(
-            listIds(storesAtA),
-            listIds(cluster.getNodes().stream().filter(n -> !storesAtA.contains(n)).toList()));
+    partitionNodes(Stream.concat(storesAtA.stream(), witnesses.stream()).toList());
     cluster.restoreDisks(backup);
     return successors;
+  }
+
+  private void partitionNodes(List<SimNode> nodes) {
+    List<SimNode> others = cluster.getNodes().stream().filter(n -> !nodes.contains(n)).toList();
+    world.getNetwork().partition(listIds(nodes), listIds(others));
   }
 
   private void assertFormerReplicasElectNoLeader() {
@@ -210,6 +251,9 @@ class OldDiskScheduleTest {
     cluster.restoreDisks(cluster.copyDisks(storesAtA));
     runSeconds(3);
     SimNode node = storesAtA.getFirst();
+    // A replica that stays out of its group applies nothing after its checkpoint.
+    node.findReplica(0).group().requestCheckpoint();
+    runSeconds(1);
     Timelines timelines = node.findReplica(0).state().getTimelines();
     Map<SimNode, SimDisk> abandoned = cluster.copyDisks(List.of(node));
     restoreHistories.forEach(Runnable::run);

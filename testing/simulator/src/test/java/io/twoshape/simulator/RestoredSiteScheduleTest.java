@@ -66,9 +66,24 @@ class RestoredSiteScheduleTest extends ScriptedCluster {
 
   @Test
   void primaryThatNeverHadAStandbyServesOnceItHearsTheOtherSite() {
-    cluster.getNodes().forEach(SimNode::losePower);
+    runMillis(2000);
+    cluster.getNodes().forEach(node -> node.getProcess().crash());
 
+    cluster.getNodes(NodeInfo.Role.STORE).forEach(node -> cluster.restartNode(node, false));
+
+    writeRow(createPut(KEY, "status", "booked"));
+  }
+
+  /** The other site may have missed the replacement of these replicas. */
+  @Test
+  void rebootedPrimaryWithoutAControlLeaderServesOnTheOperatorsWord() {
+    cluster.getNodes().forEach(SimNode::losePower);
     cluster.getNodes(NodeInfo.Role.STORE).forEach(cluster::restartNode);
+    runMillis(10_000);
+    assertThat(getStoreNodes(Site.A).getFirst().findStore().findUnreadyReason().orElseThrow())
+        .contains("cluster confirm-primary");
+
+    harness.confirmPrimary(Site.A);
 
     writeRow(createPut(KEY, "status", "booked"));
   }

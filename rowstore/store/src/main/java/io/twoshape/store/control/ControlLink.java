@@ -144,8 +144,7 @@ public final class ControlLink {
   private boolean mapConfirmed;
 
   /**
-   * The lowest map version that a control leader, a shard leader of the other site or the operator
-   * has accepted since this process started.
+   * The lowest map version that a control leader has named, or 0 on the operator's word.
    */
   private long currentMapVersion = Long.MAX_VALUE;
 
@@ -196,8 +195,7 @@ public final class ControlLink {
   }
 
   /**
-   * Returns whether the map is known to be as new as this process. A store node of this site cannot
-   * tell, since it may have been cut off while the replicas moved.
+   * Returns whether the map is known to be as new as this process. Another store node cannot tell, since it may have been cut off while the replicas moved.
    */
   public boolean isMapCurrent() {
     return map.version() >= currentMapVersion;
@@ -255,11 +253,6 @@ public final class ControlLink {
           && (Stream.of(Site.values()).noneMatch(site -> isStoreNode(sender.id(), site))
               || replacesSeveralReplicas(committed.map()))) {
         acceptMap(committed.map());
-      }
-      if (!hasControlLeader()
-          && !isMapCurrent()
-          && isStoreNode(sender.id(), self.site().getOther())) {
-        currentMapVersion = map.version();
       }
       onCommittedEpoch(sender.id(), resolveEpoch(committed.epoch()));
     } else if (message instanceof ControlMessage.DrainQuery(EpochUpdate seal)) {
@@ -324,12 +317,9 @@ public final class ControlLink {
     if (epoch.number() > 0 || otherSiteEmpty || (node.isDiskTrusted() && !stored.replicating())) {
       acceptEpoch(stored);
     }
-    for (int peerId : map.listShardPeers(self)) {
-      // Only a request with epoch 0 makes a leader of the other site answer, and send its map.
-      long knownEpoch = isMapCurrent() || isStoreNode(peerId, self.site()) ? epoch.number() : 0;
-      network.send(
-          peerId, ControlMessage.PROTOCOL, new Fetch(knownEpoch, map.version(), order.term()));
-    }
+    Fetch fetch = new Fetch(epoch.number(), map.version(), order.term());
+    map.listShardPeers(self)
+        .forEach(peerId -> network.send(peerId, ControlMessage.PROTOCOL, fetch));
   }
 
   /**

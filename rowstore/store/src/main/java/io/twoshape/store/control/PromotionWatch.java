@@ -1,5 +1,6 @@
 package io.twoshape.store.control;
 
+import io.twoshape.raft.RaftHost;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Promotions;
@@ -20,13 +21,18 @@ import java.util.random.RandomGenerator;
  * stop this process. A confirmed node of the same site passes that proof on.
  *
  * <p>An answer counts only once this node has the sender's epoch. A site that is restored from
- * before a cutover gets its first epoch from its own control nodes.
+ * before a cutover gets its first epoch from its own control nodes. That epoch has no standby if the
+ * backup precedes the move, so it needs an answer too, unless the boot record has one.
  */
 public final class PromotionWatch {
   private static final long NO_NONCE = 0;
 
+  /** The epoch of an answer that rules out a restore of the site, but no promotion. */
+  private static final long NO_EPOCH = Long.MAX_VALUE;
+
   private final NodeInfo self;
   private final Network network;
+  private final RaftHost raft;
   private final Supplier<ShardMap> shardMaps;
   private final Supplier<List<ShardContext>> replicas;
   private final Runnable onChanged;
@@ -44,17 +50,19 @@ public final class PromotionWatch {
   private long witnessedEpoch;
 
   /** The lowest epoch of any answer. */
-  private long answeredEpoch = Long.MAX_VALUE;
+  private long answeredEpoch = NO_EPOCH;
 
   public PromotionWatch(
       NodeInfo self,
       EventLoop loop,
       Network network,
+      RaftHost raft,
       Supplier<ShardMap> shardMaps,
       Supplier<List<ShardContext>> replicas,
       Runnable onChanged) {
     this.self = self;
     this.network = network;
+    this.raft = raft;
     this.shardMaps = shardMaps;
     this.replicas = replicas;
     this.onChanged = onChanged;
@@ -72,7 +80,7 @@ public final class PromotionWatch {
 
   /** A shard can have a later epoch than control nodes that were restored from a backup. */
   public boolean isConfirmedFor(Epoch epoch) {
-    if (confirmed || witnessedEpoch == 0) {
+    if (confirmed || witnessedEpoch == 0 || !raft.isRestoreRuledOut()) {
       return confirmed;
     }
     return !epoch.replicating()
@@ -92,19 +100,36 @@ public final class PromotionWatch {
   /** Without a standby, no other site can be promoted. */
   public void onEpoch(Epoch announced) {
     known = known.addAll(announced.promotions());
+    if (this.announced.replicating() && !announced.replicating()) {
+      // A detach or a promotion carries the operator's word.
+      ruleOutRestore();
+    }
     this.announced = announced;
     if (!announced.replicating()) {
       witnessedEpoch = Math.max(witnessedEpoch, announced.number());
     }
-    confirmed |= announced.number() >= answeredEpoch;
+    confirmIfAnswered();
     if (!isConfirmed() && nonce == NO_NONCE) {
       sendQueries();
     }
   }
 
+  private void confirmIfAnswered() {
+    if (announced.number() >= answeredEpoch) {
+      confirmed = true;
+      ruleOutRestore();
+    }
+  }
+
+  /** Lets an epoch without a standby confirm the site. */
+  public void ruleOutRestore() {
+    raft.ruleOutRestore();
+  }
+
   /** Takes the operator's word in place of the other site's. */
   public void confirmSite() {
     confirmed = true;
+    ruleOutRestore();
     onChanged.run();
   }
 
@@ -115,9 +140,13 @@ public final class PromotionWatch {
       case ControlMessage.SiteQuery query -> answerQuery(senderId, query);
       case ControlMessage.SiteReply reply -> {
         if (!confirmed && reply.nonce() == nonce) {
+          boolean wasConfirmed = isConfirmed();
+          if (reply.epoch() == NO_EPOCH) {
+            ruleOutRestore();
+          }
           answeredEpoch = Math.min(answeredEpoch, reply.epoch());
-          confirmed = announced.number() >= answeredEpoch;
-          changed |= confirmed;
+          confirmIfAnswered();
+          changed |= confirmed || wasConfirmed != isConfirmed();
         }
       }
     }
@@ -157,6 +186,11 @@ public final class PromotionWatch {
     if (shardMaps.get().getNodeIds(NodeInfo.Role.STORE, self.site()).contains(senderId)) {
       if (confirmed || (announced.replicating() && isConfirmed())) {
         sendReply(senderId, query);
+      } else if (isConfirmed()) {
+        network.send(
+            senderId,
+            ControlMessage.PROTOCOL,
+            new ControlMessage.SiteReply(query.nonce(), known, NO_EPOCH));
       }
       return;
     }

@@ -35,7 +35,7 @@ public interface EpochSource {
     return true;
   }
 
-  /** Returns false until a node outside this site's store nodes has vouched for the shard map. */
+  /** Returns false until a control leader or the operator has confirmed the shard map. */
   default boolean isMapCurrent() {
     return true;
   }

@@ -87,6 +87,16 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   }
 
   @Override
+  public boolean isRestoreRuledOut() {
+    return host.isRestoreRuledOut();
+  }
+
+  @Override
+  public void ruleOutRestore() {
+    host.ruleOutRestore();
+  }
+
+  @Override
   public boolean isDiskHung() {
     return host.isDiskHung();
   }
