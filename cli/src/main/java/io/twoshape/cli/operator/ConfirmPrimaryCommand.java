@@ -74,7 +74,7 @@ final class ConfirmPrimaryCommand implements Callable<Integer> {
     long servingCount = shards.stream().filter(ShardCopy::serving).count();
     if (servingCount < shards.size()) {
       throw CommandException.forFailure(
-          "only %d of the %d shards of site %s accept writes; they also need a control leader, and must be neither the standby, sealed nor fenced"
+          "only %d of the %d shards of site %s accept writes; they must be neither the standby, sealed nor fenced"
               .formatted(servingCount, shards.size(), site));
     }
     System.out.printf("Site %s accepts writes.%n", site);

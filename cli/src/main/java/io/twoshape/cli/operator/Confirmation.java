@@ -117,7 +117,7 @@ final class Confirmation {
 
   static void confirmNoPromotion(Site site, boolean confirmed) {
     requireAnswer(
-        "twoshape takes your word that site %s has not been promoted, and that site %s does not run on a backup from before a cutover. Otherwise both sites accept writes until they reach each other, and those of site %<s are lost."
+        "twoshape takes your word that site %s has not been promoted, and that site %s does not run on disks from before a cutover or a replacement of nodes. Otherwise both sites accept writes until they reach each other, and those of site %<s are lost."
             .formatted(site.getOther(), site),
         "confirm-primary",
         confirmed);

@@ -224,7 +224,8 @@ class NodeFailureIT {
     cluster.runCommand(0, recover + " --yes");
 
     assertThat(cluster.runCommand(1, recover).errors()).contains("needs no recovery");
-    cluster.runCommand(0, "migrate detach --yes");
+    // Any election since the loss of site b makes a plain detach refuse.
+    cluster.runCommand(0, "migrate detach --accept-loss --yes");
     cluster.runCommand(0, "migrate rollback --to baseline --force");
   }
 

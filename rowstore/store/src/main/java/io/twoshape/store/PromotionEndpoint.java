@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.store.control.ControlLink;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.core.driver.SiteCopy;
@@ -30,10 +31,12 @@ public final class PromotionEndpoint {
   private final LocalReplicas replicas;
   private final EpochSource epochs;
   private final PromotionWatch watch;
+  private final ControlLink controlLink;
   private final EventLoop loop;
 
   PromotionEndpoint(
-      LocalReplicas replicas, EpochSource epochs, PromotionWatch watch, EventLoop loop) {
+      LocalReplicas replicas, EpochSource epochs, PromotionWatch watch, ControlLink controlLink, EventLoop loop) {
+    this.controlLink = controlLink;
     this.watch = watch;
     this.replicas = replicas;
     this.epochs = epochs;
@@ -56,8 +59,9 @@ public final class PromotionEndpoint {
     }
   }
 
-  /** Lets a restarted site serve on the operator's word that the other has not been promoted. */
+  /** Lets a restarted site serve on the operator's word that it is still the primary. */
   public void confirmSite() {
+    controlLink.confirmForOperator();
     watch.confirmSite();
   }
 

@@ -164,7 +164,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   @Override
   public boolean isTargetCurrent() {
     Epoch announced = node.epochs().getAnnouncedEpoch();
-    return node.epochs().isMapCurrent()
+    return node.epochs().allowsPrimaryElections()
         || !shard.isPrimaryIn(announced.number() > 0 ? announced : state.getCommittedEpoch());
   }
 

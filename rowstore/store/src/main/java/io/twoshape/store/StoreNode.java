@@ -132,7 +132,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     if (config.bootstrap || raft.isDiskTrusted()) {
       promotions.ruleOutRestore();
     }
-    promotionEndpoint = new PromotionEndpoint(replicas, this, promotions, loop);
+    promotionEndpoint = new PromotionEndpoint(replicas, this, promotions, controlLink, loop);
     traffic = new TrafficMeter(node.loop());
     new ReplicaWorkScheduler(
             node.loop(),
@@ -340,12 +340,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
    * still serve nothing without a confirmed epoch.
    */
   public void prepareControlRecovery() {
-    controlLink.confirmMapForOperator();
+    controlLink.prepareSurvey();
   }
 
   @Override
-  public boolean isMapCurrent() {
-    return controlLink.isMapCurrent();
+  public boolean allowsPrimaryElections() {
+    return controlLink.allowsPrimaryElections();
   }
 
   @Override

@@ -155,6 +155,42 @@ class OldDiskScheduleTest {
   }
 
   @Test
+  void commandThatOnlyReadsTheShardsAdmitsNoReplacedReplica() {
+    var _ = restoreReplacedReplicas(List.of());
+    runSeconds(1);
+
+    storesAtA.forEach(node -> node.findStore().prepareControlRecovery());
+
+    assertFormerReplicasElectNoLeader();
+  }
+
+  @Test
+  void leadersThatACommandHasLetElectServeOnNoPeersEpoch() {
+    advanceTo(Phase.DUAL_SHAPE);
+    cluster.getNodes().forEach(SimNode::losePower);
+    storesAtA.forEach(cluster::restartNode);
+    runSeconds(1);
+    storesAtA.forEach(node -> node.findStore().prepareControlRecovery());
+    runSeconds(5);
+    assertThat(cluster.findLeader(new Group(Site.A, 0))).isNotNull();
+
+    storesAtB.forEach(cluster::restartNode);
+
+    assertSiteADoesNotServe();
+  }
+
+  @Test
+  void operatorResumesARebootedPrimaryThatReachesNoOtherNode() {
+    advanceTo(Phase.READ_FLIP);
+    cluster.getNodes().forEach(SimNode::losePower);
+    storesAtA.forEach(cluster::restartNode);
+
+    harness.confirmPrimary(Site.A);
+
+    writeStatuses(1);
+  }
+
+  @Test
   void replacedReplicasOnOldDisksTrustNoStandbyThatMissedTheChange() {
     var _ = restoreReplacedReplicas(storesAtB);
 

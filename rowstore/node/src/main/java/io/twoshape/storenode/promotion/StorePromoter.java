@@ -1,5 +1,6 @@
 package io.twoshape.storenode.promotion;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardCopy;
@@ -24,6 +25,7 @@ import java.util.function.Predicate;
 public final class StorePromoter implements NodeSitePromoter {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration SILENT_NODE_DELAY = Duration.ofSeconds(1);
+  private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterDirectory directory;
@@ -73,7 +75,14 @@ public final class StorePromoter implements NodeSitePromoter {
 
   @Override
   public SiteCopy confirmPrimary(Site site) {
-    return pollShards(site, ShardRequest.of(Action.CONFIRM), _ -> true);
+    // A new leader serves only once its node has taken the shard's epoch.
+    SiteCopy copy = pollShards(site, ShardRequest.of(Action.CONFIRM), _ -> true);
+    Deadline deadline = Deadline.after(SERVING_TIMEOUT);
+    while (!copy.shards().stream().allMatch(ShardCopy::serving) && !deadline.hasExpired()) {
+      Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+      copy = pollShards(site, ShardRequest.of(Action.CONFIRM), _ -> true);
+    }
+    return copy;
   }
 
   @Override

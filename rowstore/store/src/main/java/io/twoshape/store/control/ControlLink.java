@@ -144,9 +144,12 @@ public final class ControlLink {
   private boolean mapConfirmed;
 
   /**
-   * The lowest map version that a control leader has named, or 0 on the operator's word.
+   * The lowest map version that a control leader has named.
    */
   private long currentMapVersion = Long.MAX_VALUE;
+
+  private boolean surveyed;
+  private boolean operatorConfirmed;
 
   public ControlLink(NodeInfo self, ShardMap map, EventLoop loop, Network network, Node node) {
     this.self = self;
@@ -197,14 +200,28 @@ public final class ControlLink {
   /**
    * Returns whether the map is known to be as new as this process. Another store node cannot tell, since it may have been cut off while the replicas moved.
    */
-  public boolean isMapCurrent() {
-    return map.version() >= currentMapVersion;
+  private boolean isMapCurrent() {
+    return operatorConfirmed || map.version() >= currentMapVersion;
   }
 
-  /** Takes the operator's word, once other nodes have had the time to send a later map. */
-  public void confirmMapForOperator() {
+  /** Returns whether a primary shard whose majority has rebooted may elect a leader. */
+  public boolean allowsPrimaryElections() {
+    return isMapCurrent() || (surveyed && epoch.number() == 0);
+  }
+
+  /**
+   * Lets the shards elect leaders for a command that only reads their state. That is not the
+   * operator's word, so they may do so only while they cannot serve.
+   */
+  public void prepareSurvey() {
     startMapConfirmation();
-    currentMapVersion = 0;
+    surveyed = true;
+  }
+
+  /** Takes the operator's word that the map and the shards' own epoch are not of a backup. */
+  public void confirmForOperator() {
+    startMapConfirmation();
+    operatorConfirmed = true;
   }
 
   /** Asks every control node for a newer epoch. It is rate-limited, so call it freely. */
@@ -314,7 +331,10 @@ public final class ControlLink {
       return;
     }
     Epoch stored = node.findNewestLeaderEpoch();
-    if (epoch.number() > 0 || otherSiteEmpty || (node.isDiskTrusted() && !stored.replicating())) {
+    if (epoch.number() > 0
+        || operatorConfirmed
+        || (otherSiteEmpty && !needsControlEpoch(stored))
+        || (node.isDiskTrusted() && !stored.replicating())) {
       acceptEpoch(stored);
     }
     Fetch fetch = new Fetch(epoch.number(), map.version(), order.term());
@@ -382,6 +402,7 @@ public final class ControlLink {
     // The first epoch lets the node serve. A control node that does not lead may have restarted
     // too, and know no more than its checkpoint.
     if (committed != null
+        && (committed.number() == 0 || !needsControlEpoch(committed))
         && (epoch.number() > 0
             || senderId == controlLeaderId
             || isStoreNode(senderId, self.site())
@@ -389,6 +410,11 @@ public final class ControlLink {
       otherSiteEmpty |= committed.number() == 0;
       acceptEpoch(committed);
     }
+  }
+
+  /** The leaders that a survey has let this site elect must not serve on a peer's epoch. */
+  private boolean needsControlEpoch(Epoch first) {
+    return surveyed && epoch.number() == 0 && !isMapCurrent() && first.primarySite() == self.site();
   }
 
   private boolean isStoreNode(int nodeId, Site site) {

@@ -35,8 +35,8 @@ public interface EpochSource {
     return true;
   }
 
-  /** Returns false until a control leader or the operator has confirmed the shard map. */
-  default boolean isMapCurrent() {
+  /** Returns false while the rebooted voters of a primary shard may have been replaced. */
+  default boolean allowsPrimaryElections() {
     return true;
   }
 }
