@@ -1,9 +1,9 @@
 package io.twoshape.raft.log;
 
-import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.MalformedDataException;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.runtime.BootMemory;
 import java.util.ArrayList;
 import java.util.List;
@@ -184,6 +184,7 @@ public final class BootRecord {
                 new GroupState(groupId, log.getHardState().getTerm(), log.findDurablePosition()));
           }
         });
-    memory.writeValue(CODEC.encode(new Content(lineageId, syncPoint, groups, lineageIdsByPeer, restoreRuledOut)));
+    memory.writeValue(
+        CODEC.encode(new Content(lineageId, syncPoint, groups, lineageIdsByPeer, restoreRuledOut)));
   }
 }

@@ -39,8 +39,7 @@ record PromotionProblems(ShardDriver shards, NodeDriver nodes, int shardCount) {
 
   Optional<String> describeUnconfirmedShard(Epoch epoch) {
     Site primary = epoch.primarySite();
-    return findShard(
-            primary, status -> nodes.isSiteUnconfirmed(status.leaderId()))
+    return findShard(primary, status -> nodes.isSiteUnconfirmed(status.leaderId()))
         .map(
             shard ->
                 "shard %d serves nothing, because site %s has restarted and site %s may have been promoted, or become the primary after a backup of these disks; start site %<s, or run 'cluster confirm-primary --site %2$s' if neither is true"

@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.store.control.ControlLink;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardCopy;
 import io.twoshape.core.driver.SiteCopy;
@@ -13,6 +12,7 @@ import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
+import io.twoshape.store.control.ControlLink;
 import io.twoshape.store.control.PromotionWatch;
 import io.twoshape.store.serving.LostRowScan;
 import io.twoshape.store.shard.EpochSource;
@@ -35,7 +35,11 @@ public final class PromotionEndpoint {
   private final EventLoop loop;
 
   PromotionEndpoint(
-      LocalReplicas replicas, EpochSource epochs, PromotionWatch watch, ControlLink controlLink, EventLoop loop) {
+      LocalReplicas replicas,
+      EpochSource epochs,
+      PromotionWatch watch,
+      ControlLink controlLink,
+      EventLoop loop) {
     this.controlLink = controlLink;
     this.watch = watch;
     this.replicas = replicas;

@@ -160,11 +160,15 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     return node.epochs().isMapConfirmed();
   }
 
-  /** A standby acknowledges no write, and must elect leaders while its primary is unreachable. */
+  /**
+   * A standby and a shard that has missed a promotion acknowledge no write. They must elect leaders
+   * without a control leader, for a promotion or an export.
+   */
   @Override
   public boolean isTargetCurrent() {
     Epoch announced = node.epochs().getAnnouncedEpoch();
     return node.epochs().allowsPrimaryElections()
+        || !state.getCommittedEpoch().promotions().containsAll(node.epochs().getKnownPromotions())
         || !shard.isPrimaryIn(announced.number() > 0 ? announced : state.getCommittedEpoch());
   }
 

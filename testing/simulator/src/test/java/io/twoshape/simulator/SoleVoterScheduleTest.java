@@ -4,10 +4,10 @@ import static io.twoshape.simulator.ScriptedCluster.SETTINGS;
 import static io.twoshape.simulator.ScriptedCluster.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;

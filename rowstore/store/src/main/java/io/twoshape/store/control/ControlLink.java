@@ -143,9 +143,7 @@ public final class ControlLink {
   private boolean outsideNodeHeard;
   private boolean mapConfirmed;
 
-  /**
-   * The lowest map version that a control leader has named.
-   */
+  /** The lowest map version that a control leader has named. */
   private long currentMapVersion = Long.MAX_VALUE;
 
   private boolean surveyed;
@@ -198,7 +196,8 @@ public final class ControlLink {
   }
 
   /**
-   * Returns whether the map is known to be as new as this process. Another store node cannot tell, since it may have been cut off while the replicas moved.
+   * Returns whether the map is known to be as new as this process. Another store node cannot tell,
+   * since it may have been cut off while the replicas moved.
    */
   private boolean isMapCurrent() {
     return operatorConfirmed || map.version() >= currentMapVersion;

@@ -1,12 +1,12 @@
 package io.twoshape.store.control;
 
-import io.twoshape.raft.RaftHost;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Promotions;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.protocol.ShardMap;
+import io.twoshape.raft.RaftHost;
 import io.twoshape.store.shard.ShardContext;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,8 +21,8 @@ import java.util.random.RandomGenerator;
  * stop this process. A confirmed node of the same site passes that proof on.
  *
  * <p>An answer counts only once this node has the sender's epoch. A site that is restored from
- * before a cutover gets its first epoch from its own control nodes. That epoch has no standby if the
- * backup precedes the move, so it needs an answer too, unless the boot record has one.
+ * before a cutover gets its first epoch from its own control nodes. That epoch has no standby if
+ * the backup precedes the move, so it needs an answer too, unless the boot record has one.
  */
 public final class PromotionWatch {
   private static final long NO_NONCE = 0;
