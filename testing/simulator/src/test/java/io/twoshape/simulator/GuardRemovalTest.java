@@ -118,7 +118,10 @@ class GuardRemovalTest {
         "true",
         "VALID_HISTORY.*"),
     RESTART_CONFIRMATION(
-        "store.control.PromotionWatch", "!announced.replicating()", "true", "VALID_HISTORY.*"),
+        "store.control.PromotionWatch",
+        "private boolean confirmed;",
+        "private boolean confirmed = true;",
+        "VALID_HISTORY.*"),
     RESTART_RECOVERY(
         "raft.consensus.Recovery",
         "this.trustDisk = trustDisk;",
