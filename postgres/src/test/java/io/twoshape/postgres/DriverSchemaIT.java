@@ -2,8 +2,10 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
@@ -23,15 +25,28 @@ final class DriverSchemaIT {
 
   @Test
   void earlierFormatIsNotUpgradedInsideItsRestore() throws Exception {
+    assertUpgradeAwaitsTheRestore("");
+  }
+
+  /** With several jobs, pg_restore may create the driver's trigger before those of the table. */
+  @Test
+  @ExpectedFailure("an upgrade inside the restore")
+  void earlierFormatIsNotUpgradedInsideAParallelRestore() throws Exception {
+    assertUpgradeAwaitsTheRestore(
+        "CREATE TRIGGER run_scripts AFTER INSERT ON twoshape.epochs FOR EACH ROW EXECUTE FUNCTION twoshape.run_epoch_scripts()");
+  }
+
+  private static void assertUpgradeAwaitsTheRestore(String earlyScript) throws Exception {
     TestServer server = TestServer.getShared(Site.A);
     String database = server.createDatabase();
     String dump = DrivenShard.readDump("release-0.4.0/contract.sql.gz");
     int triggersIndex = dump.indexOf("\nCREATE TRIGGER \"!twoshape_retired_insert");
     try (SqlSession admin = server.connect(database, "admin");
         SqlSession driver = server.connect(database, "twoshape")) {
-      runScript(admin, dump.substring(0, triggersIndex));
+      runScript(admin, dump.substring(0, triggersIndex) + "\n" + earlyScript);
       String identity = driver.queryTexts("SELECT identity FROM twoshape.control").getFirst();
-      assertThatThrownBy(() -> DriverSchema.upgradeSchema(driver, identity))
+      assertThat(catchThrowable(() -> DriverSchema.upgradeSchema(driver, identity)))
+          .as("an upgrade inside the restore")
           .hasMessageContaining("finish the restore");
 
       runScript(admin, dump.substring(triggersIndex));
