@@ -14,7 +14,7 @@ A site that restarts during a move serves only once the other site has answered.
 **Cost.** From the start of a PostgreSQL move, a primary that restarts together with its control leader needs the standby's answer, or `cluster confirm-primary`.
 
 **Still open.** A whole site from a backup that precedes the move has the same disks, and hears the same silence, as a site without a standby after a power loss.
-Only the operator's word at every such start could tell them apart.
+Only the operator's word at every such start could tell them apart, which [is now required](silence-confirmed-old-disks.md).
 
 **Tests.** `OldDiskScheduleTest.isolatedSiteRestoredWithItsFormerControlVotersServesNothing`, `RestoredPromotionScheduleTest.controlLogFromBeforeTheMoveConfirmsNoShardThatHasAStandby` and `SitePromotionIT.siteThatIsRestoredFromDuringItsCopyWaitsForTheOtherSite`.
 The first was an expected failure that looked at the announced epoch, which an isolated site does get. It now looks at the confirmation that requests need.
