@@ -251,7 +251,7 @@ final class TwoTierRouteIT {
     shard.advanceTo(Phase.SITE_CUTOVER);
     try (SqlSession client =
         SqlSession.createWithoutSettings(front.createUrl(POOL, "app"), TIMEOUT)) {
-      shard.awaitGates(MoveFixture.ROLLBACK);
+      shard.holdGates(MoveFixture.ROLLBACK);
       client.execute("BEGIN; INSERT INTO public.notes VALUES (1)");
       TestServer.sendSignal("-STOP", pids);
       Future<Throwable> error;
