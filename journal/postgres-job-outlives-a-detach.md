@@ -8,4 +8,4 @@
 
 **Fix.** While no standby is attached, `BulkJobs` cancels each statement that waits at the other site, at least once a second. Cancelling every job at the detach would also have ended an index build at the primary.
 
-**Test.** `ShardControllerIT.jobThatReachesAHungStandbyAfterItsDetachIsCancelled`. Its first version held the job before it had read the stream's tables, and so passed without the fix.
+**Test.** `ShardControllerIT.jobThatReachesAHungStandbyAfterItsDetachIsCancelled`. Its first two versions held the job before it had read the stream's tables, and so passed without the fix.

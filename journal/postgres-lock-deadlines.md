@@ -17,6 +17,7 @@
 A cancel request instead of the check interval needs a new connection, which a dead leader cannot open.
 
 **A mistake.** A repair first called `change_table` for each partition in turn, and so waited 2 s for a vacuum while it held the table's lock. An independent tester found that. Every such wait now precedes the first lock that blocks a client.
+That tester also saw a repair deadlock with ordinary writers for 30 s, because it locked partitions before their table. It now has the clients' order.
 
 **Cost.** A step takes effect up to 8 s after its obstacle has gone. A constraint on a partitioned table now waits for its readers too. A table whose unique index has a new or a generated column is converted by the slower path, and skips the rows that a foreign key has locked.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `pg_partition_tree` keeps the partitions' locks, and takes none on their table. The server's log showed two statements that requested the table's lock afterwards: the query of a column's dependents (185 deadlocks) and the sample of `plan check` (7).
 
-**Fix.** The former reads `pg_inherits`, which locks nothing. The transactions of `plan check` lock the table first.
+**Fix.** The former reads `pg_inherits`, which locks nothing. The transactions of `plan check` lock the table first. The same run then had no failed `TRUNCATE`. A concurrent index build was twice the victim of PostgreSQL's own deadlock with it, and was repeated.
 
 **Options.** A short lock timeout in every inspection would also end their harmless waits. Replacing `pg_partition_tree` everywhere would make the repairs miss a partition that their snapshot lacks.
 

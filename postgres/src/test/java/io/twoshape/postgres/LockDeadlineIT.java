@@ -74,12 +74,19 @@ final class LockDeadlineIT extends ShapeFixture {
     assertThat(awaitLockProblem()).contains("oldest holder is process " + processId);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"t_low", "t_high"})
-  void repairBlocksNoClientWhileItWaitsForAVacuum(String partition) {
+  /** The repair reaches one of the two partitions after the other. */
+  @Test
+  void repairBlocksNoClientWhileItWaitsForAVacuum() {
     migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, GRAMS_PLAN);
     stopDriver();
     owner.execute("ALTER TABLE t ENABLE TRIGGER USER");
+    for (String partition : List.of("t_low", "t_high")) {
+      assertThat(listLockModesBesideVacuum(partition)).doesNotContain("ShareRowExclusiveLock");
+    }
+  }
+
+  /** Returns the modes of all locks of a new term's statement that waits for {@code partition}. */
+  private List<String> listLockModesBesideVacuum(String partition) {
     holder.execute("BEGIN; LOCK " + partition + " IN SHARE UPDATE EXCLUSIVE MODE");
     shard.startNextTerm();
     AtomicReference<List<String>> modes = new AtomicReference<>(List.of());
@@ -90,7 +97,9 @@ final class LockDeadlineIT extends ShapeFixture {
         SELECT mode FROM locks WHERE pid IN (SELECT pid FROM locks WHERE relation = ?::regclass AND NOT granted)
         """;
     shard.waitUntil(() -> !modes.updateAndGet(_ -> admin.queryTexts(query, partition)).isEmpty());
-    assertThat(modes.get()).doesNotContain("ShareRowExclusiveLock");
+    stopDriver();
+    holder.execute("COMMIT");
+    return modes.get();
   }
 
   @ParameterizedTest
