@@ -78,5 +78,7 @@ No request failed in any run. **So the changes shorten the pause with a failed l
 
 **Costs.** Refinement and the checks resume up to 3 s after a slow cutover. A database that is down delays a new term's other work by 2 s. A poll that waits for a lock delays the shard's other polls by 1.2 s, once.
 
+The bound of 1.5 s on a new term's first poll now holds only if the installation is quick. An independent reviewer counted 3.4 s for a stalled one, which restarts the quiet period of `shape-quiet`. That delays contract, and never opens its gate.
+
 **Tests.** `InstallerPriorityTest`, `StartDelaysTest`, `ShardControllerIT.termThatInheritsASealLogsInOnlyItsInstallers`, `LoginLimiterTest`, `SessionPoolTest`, and two cases of `AccessMonitorTest`.
 `EpochInstallerTest` has the installer's retry delay, and `PostgresProbeIT` the probe's single login. No test covers the later poll after a step of a cutover.

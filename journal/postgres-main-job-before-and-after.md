@@ -54,7 +54,7 @@ A third of the cores are idle because the pacer allows the driver 4.5 busy sessi
 **It had 121 violations of P5,** and no other. No request failed.
 
 - It completed four cutovers, with pauses of 1,528, 2,051, 1,506 and 4,351 ms. The two over 2 s were on the way back.
-- Each needed three seals, and its command took 40 to 79 s. `replication-lag` was closed for 375 s, `catalog` for 298 s and `route` for 221 s.
+- Each needed three seals, and its command took 40 to 79 s. `replication-lag` was closed for 375 s, `catalog` for 298 s and `route` for 221 s. Most of `catalog`'s time was [a false difference](program-reader-steals-output.md), which held the fifth cutover until the deadline.
 - The oldest request at a seal had waited for 190 ms in the median, and 1,199 ms at worst.
 
 ## What stands in the way

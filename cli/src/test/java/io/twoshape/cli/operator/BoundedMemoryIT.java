@@ -154,23 +154,13 @@ class BoundedMemoryIT {
     try (NettyEventLoop loop =
         new NettyEventLoop(
             "reader", error -> answers.forEach(answer -> answer.completeExceptionally(error)))) {
-      loop.execute(
-          () -> {
-            RequestRouter router = createRouter(loop);
-            // With a fixed epoch, the router reports a retryable refusal instead of retrying.
-            answers.forEach(
-                answer ->
-                    router.read(
-                        "shipments",
-                        "v1",
-                        "hot",
-                        new CallOptions(epoch, null, null),
-                        outcome ->
-                            answer.complete(
-                                outcome.result() instanceof Result.Refused refused
-                                    ? refused.code().name()
-                                    : "FOUND")));
-          });
+      RequestRouter router = loop.call(() -> createRouter(loop));
+      // The burst would otherwise be sent in parts, while the router still finds the leader.
+      CompletableFuture<String> firstAnswer = new CompletableFuture<>();
+      loop.execute(() -> startRead(router, epoch, firstAnswer));
+      assertThat(firstAnswer.join()).isEqualTo("FOUND");
+
+      loop.execute(() -> answers.forEach(answer -> startRead(router, epoch, answer)));
 
       assertThat(answers.stream().map(CompletableFuture::join).distinct())
           .containsOnly("FOUND", "OVERLOADED");
@@ -271,6 +261,21 @@ class BoundedMemoryIT {
           .contains(200)
           .isSubsetOf(200, 503, 504);
     }
+  }
+
+  /** With a fixed epoch, the router reports a retryable refusal instead of retrying. */
+  private static void startRead(
+      RequestRouter router, long epoch, CompletableFuture<String> answer) {
+    router.read(
+        "shipments",
+        "v1",
+        "hot",
+        new CallOptions(epoch, null, null),
+        outcome ->
+            answer.complete(
+                outcome.result() instanceof Result.Refused refused
+                    ? refused.code().name()
+                    : "FOUND"));
   }
 
   private RequestRouter createRouter(NettyEventLoop loop) {
