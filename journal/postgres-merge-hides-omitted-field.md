@@ -11,12 +11,12 @@ If a statement has several `UPDATE` actions, it lists the columns of each. A row
 
 **Bugs of the first version,** found by an independent tester:
 
-- The one cached result was keyed by the whole call stack, so the triggers of two split columns evicted each other. A save of 2,000 rows with the word `Emergency` took over 40 s. The client's text and the nested statement now have a cache each, without the trigger's frames (`RefinementRaceIT.textOfABulkSaveIsParsedOnceForAllTriggers`).
-- A dollar-quoted value, a column named `matched`, or `f(a, unit = 'x')` hid an omitted field. The list of assignments is now read by its tokens and their nesting.
+- The one cached result was keyed by the whole call stack, so the triggers of two split columns evicted each other. A save of 2,000 rows with the word `Emergency` took over 40 s. The client's text now has a cache of its own, and each trigger has one for a nested statement (`RefinementRaceIT.textOfABulkSaveIsParsedOnceForAllTriggers`).
+- A dollar-quoted value, a column named `matched`, a `RETURNING` list or `f(a, unit = 'x')` hid an omitted field. The list of assignments is now read by its tokens and their nesting.
 
 **Rejected:** Refusing every `MERGE` with two `UPDATE` actions. That would also refuse one whose actions each assign the whole address or none of it.
 
 **Costs:** An update that assigns the unparsed column of a split row calls one more function, which reads the call stack. The text is searched once per statement, and parsed only if it has the word `MERGE`. The time was not measured.
 A row that a complete action leaves unchanged is refused if the statement also has a partial action.
 
-**Test:** The eight `MERGE` saves of `RefinementRaceIT.saveGivesOneRowOrAnErrorInEveryOrder`.
+**Test:** The nine `MERGE` saves of `RefinementRaceIT.saveGivesOneRowOrAnErrorInEveryOrder`.

@@ -146,6 +146,20 @@ final class DisabledOldShapeIT extends ShapeFixture {
   }
 
   @Test
+  void renamedGeneratedColumnPassesTheTrialAndContract() {
+    migrateTo(
+        Phase.SITE_CUTOVER,
+        WEIGHT_TABLE + "; ALTER TABLE t ADD doubled bigint GENERATED ALWAYS AS (weight * 2) STORED",
+        HEADER + "  - rename_column: {from: doubled, to: total}");
+    shard.takeStep(DISABLE);
+    assertThat(newApp.queryTexts("UPDATE t SET weight = 6 RETURNING total")).containsExactly("12");
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(newApp.queryTexts("UPDATE t SET weight = 7 RETURNING total")).containsExactly("14");
+    shard.cleanUp();
+    assertThat(oldApp.queryTexts("SELECT total FROM t")).containsExactly("14");
+  }
+
+  @Test
   void droppedAndRenamedColumnsComeBack() {
     migrateTo(
         Phase.SITE_CUTOVER,

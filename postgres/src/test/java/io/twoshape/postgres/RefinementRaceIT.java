@@ -99,6 +99,7 @@ final class RefinementRaceIT extends ShapeFixture {
           Save.createUpdate("unit = NULL", NOT_SPLIT, SPLIT.replace("Apt 4B|", "")),
           Save.createUpdate("scan_count = 1", SPLIT, SPLIT),
           PARTIAL_MERGE,
+          PARTIAL_MERGE.wrapStatement("%s RETURNING id, unit"),
           Save.createMerge(
               "unit = NULL",
               "scan_count = (SELECT CASE WHEN matched THEN length(concat($$O'Hare; $$, unit = 'a')) END FROM (SELECT true) AS flags (matched)), "
@@ -222,11 +223,11 @@ final class RefinementRaceIT extends ShapeFixture {
       admin.execute("BEGIN; SET LOCAL track_functions = 'all'");
       admin.execute(save);
       admin.execute("DO $$ BEGIN " + save + "; END $$");
-      // Those are the client's two texts, and the nested statement.
+      // Those are the client's two texts, and the nested statement once for each split column.
       assertThat(
               admin.queryLong(
                   "SELECT pg_stat_get_xact_function_calls('twoshape.parse_merge_actions'::regproc)"))
-          .isEqualTo(3);
+          .isEqualTo(4);
     }
   }
 

@@ -167,6 +167,8 @@ public record RetiredColumns(ShapeLayout layout) {
             layout.plan().operations().stream()
                 .filter(layout::sharesColumn)
                 .flatMap(operation -> layout.listSources(operation).stream())
+                // No client can assign a generated column, and no BEFORE trigger can test it.
+                .filter(column -> !(column.generated() && column.hasDefault()))
                 .toList(),
             "%s AND NOT %s AND NOT twoshape.has_write_lock(%s)"
                 .formatted(

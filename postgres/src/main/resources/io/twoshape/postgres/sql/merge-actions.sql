@@ -9,7 +9,8 @@ SET search_path = pg_catalog, pg_temp AS $$
   sides AS (
     SELECT token, coalesce(max(index) FILTER (WHERE token = ',' AND depth = 0) OVER earlier, 0)
       >= coalesce(max(index) FILTER (WHERE token = '=' AND depth = 0) OVER earlier, 0) AS is_target
-    FROM tokens WINDOW earlier AS (ORDER BY index))
+    FROM tokens WHERE index < ALL (SELECT index FROM tokens WHERE depth = 0 AND lower(token COLLATE "C") = 'returning')
+    WINDOW earlier AS (ORDER BY index))
   SELECT ARRAY(SELECT CASE WHEN token ^@ '"' THEN (parse_ident(token))[1] ELSE lower(token COLLATE "C") END
                FROM sides WHERE is_target AND token !~ '^(?:[](),[]|"")$')
 $$;
@@ -55,8 +56,8 @@ BEGIN
   RETURN substr(actions, length(text_id) + 1);
 END $$;
 
--- Returns the actions of the statements that have fired the calling trigger. The stack's first two lines are this function
--- and that trigger, and a nested statement or an SQL function has a quote.
+-- Returns the actions of the statements that have fired the calling trigger. The stack's second line is that trigger, which
+-- has a cache of its own. A nested statement or an SQL function has a quote.
 CREATE OR REPLACE FUNCTION twoshape.read_merge_actions() RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   context text;
@@ -64,9 +65,8 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF strpos(context, '"') > 0 THEN
-    context := substr(context, strpos(context, chr(10)) + 1);
-    RETURN actions || twoshape.get_merge_actions('twoshape.nested_merge_actions_' || pg_trigger_depth(),
-                                                 substr(context, strpos(context, chr(10)) + 1));
+    RETURN actions || twoshape.get_merge_actions(
+      'twoshape.nested_merge_actions_' || to_hex(hashtext(split_part(context, chr(10), 2) COLLATE "C")) || '_' || pg_trigger_depth(), context);
   END IF;
   RETURN actions;
 END $$;
