@@ -8,8 +8,9 @@
 
 **Fix.** Before a cutover, each of them logs in to each server once a minute. The gate `control-login` closes if no majority is left after two failures in a row, at a database that the leader reaches.
 
-**Rejected.** A gate that needs a recent success. A slow login on a busy machine would then delay every cutover.
+**A hole in that fix.** It trusted a success for a minute, so that a slow login would not delay every cutover. A second independent tester cut the nodes' route 10 s before the command, and the rollback hung again.
+A command now makes them log in anew, and waits for a majority's results. That runs beside the other gates' inspections.
 
-**Remaining.** A password that becomes wrong in the last minute is not noticed, and a rollback has no such gate.
+**Remaining.** A rollback has no such gate.
 
-**Test.** `PostgresConnectionsIT.cutoverWaitsUntilTheTargetsControlNodeCanLogIn`.
+**Test.** `PostgresConnectionsIT.cutoverWaitsUntilTheTargetsControlNodeCanLogIn` and `cutoverNoticesAPasswordThatHasJustBecomeWrong`.

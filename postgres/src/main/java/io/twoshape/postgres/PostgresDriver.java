@@ -313,7 +313,9 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   private Optional<Gate> findLoginGate(GateQuery query) {
     return query.to().sealed() && query.transition() instanceof Transition.Advance
         ? workers
-            .findLoginFailure(query.from().primarySite().getOther())
+            .findLoginFailure(
+                query.from().primarySite().getOther(),
+                orders.gateRequest().kind() == GateRequest.Kind.CUTOVER)
             .map(reason -> new Gate("control-login", false, reason))
         : Optional.empty();
   }
@@ -340,6 +342,9 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
               ? GateRequest.Kind.CUTOVER
               : hasGates ? GateRequest.Kind.TABLE_CHANGE : GateRequest.Kind.NONE,
           hasIrreversibleDdl(transition, to) ? to : null);
+      if (to.sealed() && transition instanceof Transition.Advance) {
+        workers.requestLogins();
+      }
     }
     return Optional.empty();
   }

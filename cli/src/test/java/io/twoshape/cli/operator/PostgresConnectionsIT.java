@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -124,6 +125,28 @@ final class PostgresConnectionsIT {
         writeSecretFile("pgpass", "*:*:*:twoshape:" + TestServer.PASSWORD.replace("\\", "\\\\"));
 
     runCommand("migrate advance --to site-cutover", Map.of(), 0);
+  }
+
+  @Test
+  void cutoverNoticesAPasswordThatHasJustBecomeWrong() throws IOException {
+    String entry = "*:*:*:twoshape:" + TestServer.PASSWORD.replace("\\", "\\\\");
+    Path passwordFile = writeSecretFile("pgpass", entry);
+    startCluster("", Map.of("PGPASSWORD", "", "PGPASSFILE", passwordFile.toString()));
+    runCommand("migrate start " + plan, Map.of(), 0);
+    runCommand("migrate advance --to read-flip", Map.of(), 0);
+    var _ = writeSecretFile("pgpass", "*:*:*:twoshape:outdated");
+
+    CompletableFuture<String> cutover =
+        CompletableFuture.supplyAsync(
+            () -> runCommand("migrate advance --to site-cutover", Map.of(), 0),
+            Thread::startVirtualThread);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> runCommand("migrate status", Map.of(), 0).contains("cannot log in"));
+    assertThat(cutover).isNotDone();
+
+    var _ = writeSecretFile("pgpass", entry);
+    assertThat(cutover).succeedsWithin(TestCluster.TIMEOUT);
   }
 
   private Path writeSecretFile(String name, String text) throws IOException {

@@ -36,7 +36,11 @@ final class Dispatcher {
   private static final int NO_WORKER = -1;
 
   private record Answer(
-      long pingId, long sequence, List<Database> unreachable, List<Database> failedLogins) {}
+      long pingId,
+      long sequence,
+      List<Database> unreachable,
+      List<Database> failedLogins,
+      long loginRequestId) {}
 
   private final class Job implements ShardWork {
     final int shard;
@@ -98,6 +102,7 @@ final class Dispatcher {
   private final Map<Integer, Answer> answersByWorkerId = new HashMap<>();
   private EventLoop.Timer timer;
   private long pingId;
+  private long loginRequestId;
   private long lastJobNumber;
   private long lastEpochNumber;
   private long lastEpochNanos;
@@ -142,7 +147,11 @@ final class Dispatcher {
     answersByWorkerId.put(
         workerId,
         new Answer(
-            message.pingId(), message.sequence(), message.unreachable(), message.failedLogins()));
+            message.pingId(),
+            message.sequence(),
+            message.unreachable(),
+            message.failedLogins(),
+            message.loginRequestId()));
     // A restarted worker has lost the assignments that it had confirmed.
     jobs.stream().filter(job -> job.workerId == workerId).forEach(job -> job.confirmedRevision = 0);
     for (WorkerMessage.JobReport reported : message.jobs()) {
@@ -161,25 +170,42 @@ final class Dispatcher {
     }
   }
 
-  /** Says that no majority of the nodes at {@code site} logs in wherever this node does. */
-  Optional<String> findLoginFailure(Site site) {
+  /** Makes the standby's nodes log in again. The id is random, because they outlive this term. */
+  void requestLogins() {
+    loginRequestId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    sendPings();
+  }
+
+  /**
+   * Says that no majority of the nodes at {@code site} logs in wherever this node does. With {@code
+   * awaitsRequest}, only a login after {@link #requestLogins} counts. Another gate names the nodes
+   * that do not answer.
+   */
+  Optional<String> findLoginFailure(Site site, boolean awaitsRequest) {
     Map<Integer, Site> nodes = Maps.filterValues(link.getSitesByNodeId(), site::equals);
     List<String> failures = new ArrayList<>();
-    answersByWorkerId.forEach(
-        (nodeId, answer) ->
-            answer.failedLogins().stream()
-                .filter(isReachable)
-                .findFirst()
-                .filter(_ -> nodes.containsKey(nodeId) && nodeId != link.getNodeId())
-                .ifPresent(
-                    database ->
-                        failures.add(
-                            "node %s cannot log in to shard %s at site %s"
-                                .formatted(nodeId, database.shard(), database.site()))));
-    return failures.isEmpty() || 2 * failures.size() < nodes.size()
-        ? Optional.empty()
-        : Optional.of(
-            "the control nodes of site %s will steer the databases, but %s; correct their password file, pg_hba.conf or route"
+    int pendingCount = 0;
+    for (int nodeId : nodes.keySet()) {
+      Answer answer = answersByWorkerId.get(nodeId);
+      if (answer == null || nodeId == link.getNodeId()) {
+        continue;
+      }
+      Optional<Database> failed = answer.failedLogins().stream().filter(isReachable).findFirst();
+      if (failed.isPresent()) {
+        failures.add(
+            "node %s cannot log in to shard %s at site %s"
+                .formatted(nodeId, failed.get().shard(), failed.get().site()));
+      } else if (awaitsRequest && isRecent(answer) && answer.loginRequestId() != loginRequestId) {
+        pendingCount++;
+      }
+    }
+    if (nodes.isEmpty() || 2 * (failures.size() + pendingCount) < nodes.size()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        failures.isEmpty()
+            ? "the control nodes of site %s are trying their logins".formatted(site)
+            : "the control nodes of site %s will steer the databases, but %s; correct their password file, pg_hba.conf or route"
                 .formatted(site, String.join(", and ", failures)));
   }
 
@@ -223,8 +249,12 @@ final class Dispatcher {
   private boolean isUsable(int workerId) {
     Answer answer = answersByWorkerId.get(workerId);
     return answer != null
-        && pingId - answer.pingId() < WORKER_TIMEOUT.dividedBy(PING_INTERVAL)
+        && isRecent(answer)
         && (workerId == link.getNodeId() || answer.unreachable().stream().noneMatch(isReachable));
+  }
+
+  private boolean isRecent(Answer answer) {
+    return pingId - answer.pingId() < WORKER_TIMEOUT.dividedBy(PING_INTERVAL);
   }
 
   private void sendPings() {
@@ -242,7 +272,9 @@ final class Dispatcher {
               && workerId != link.getNodeId()
               && sitesByNodeId.get(workerId) != current.primarySite();
       link.sendMessage(
-          workerId, new WorkerMessage.Ping(term, pingId, lastJobNumber, jobNumbers, checksLogins));
+          workerId,
+          new WorkerMessage.Ping(
+              term, pingId, lastJobNumber, jobNumbers, checksLogins, loginRequestId));
     }
   }
 }

@@ -22,6 +22,8 @@ final class LoginChecker {
   private List<Database> repeatedFailures = List.of();
   private boolean isProbing;
   private long nextProbeNanos;
+  private long probedRequestId;
+  private long answeredRequestId;
 
   LoginChecker(EventLoop loop, DatabaseProbe probe, List<Database> databases) {
     this.loop = loop;
@@ -35,11 +37,17 @@ final class LoginChecker {
     return repeatedFailures;
   }
 
-  void probeIfDue() {
-    if (isProbing || loop.nanoTime() - nextProbeNanos < 0) {
+  long getAnsweredRequestId() {
+    return answeredRequestId;
+  }
+
+  /** A new {@code requestId} makes a probe due at once. */
+  void probeIfDue(long requestId) {
+    if (isProbing || (requestId == probedRequestId && loop.nanoTime() - nextProbeNanos < 0)) {
       return;
     }
     isProbing = true;
+    probedRequestId = requestId;
     probe.findUnreachable(
         databases,
         TIMEOUT,
@@ -47,6 +55,7 @@ final class LoginChecker {
           isProbing = false;
           repeatedFailures = failures.stream().filter(lastFailures::contains).toList();
           lastFailures = failures;
+          answeredRequestId = repeatedFailures.equals(failures) ? requestId : answeredRequestId;
           nextProbeNanos =
               loop.nanoTime()
                   + (failures.isEmpty() ? SUCCESS_INTERVAL : FAILURE_INTERVAL).toNanos();

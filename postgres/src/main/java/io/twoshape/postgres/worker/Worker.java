@@ -55,7 +55,7 @@ final class Worker {
   private List<Database> unreachable = List.of();
   private long term;
   private int leaderId;
-  private WorkerMessage.Ping lastPing = new WorkerMessage.Ping(0, 0, 0, List.of(), false);
+  private WorkerMessage.Ping lastPing = new WorkerMessage.Ping(0, 0, 0, List.of(), false, 0);
   private long lastPingNanos;
   private long sequence;
   private boolean isReportScheduled;
@@ -86,7 +86,7 @@ final class Worker {
     lastPingNanos = loop.nanoTime();
     stopJobs(job -> isRevoked(job.number));
     if (ping.checksLogins()) {
-      loginChecker.probeIfDue();
+      loginChecker.probeIfDue(ping.loginRequestId());
     }
     sendReports();
   }
@@ -121,7 +121,7 @@ final class Worker {
       stopJobs(_ -> true);
       term = message.term();
       leaderId = senderId;
-      lastPing = new WorkerMessage.Ping(term, 0, 0, List.of(), false);
+      lastPing = new WorkerMessage.Ping(term, 0, 0, List.of(), false, 0);
       lastPingNanos = loop.nanoTime();
     }
     return message.term() == term;
@@ -187,6 +187,7 @@ final class Worker {
             ++sequence,
             reports,
             unreachable,
-            loginChecker.listFailures()));
+            loginChecker.listFailures(),
+            loginChecker.getAnsweredRequestId()));
   }
 }

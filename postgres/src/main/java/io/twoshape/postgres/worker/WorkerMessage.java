@@ -35,10 +35,16 @@ sealed interface WorkerMessage {
    * Ends the worker's jobs up to {@code lastJobNumber} that are not in {@code jobNumbers}.
    *
    * @param checksLogins whether a cutover may make the worker's node the leader
+   * @param loginRequestId changes when a cutover begins to wait for a new login
    */
   @Tag(2)
   record Ping(
-      long term, long pingId, long lastJobNumber, List<Long> jobNumbers, boolean checksLogins)
+      long term,
+      long pingId,
+      long lastJobNumber,
+      List<Long> jobNumbers,
+      boolean checksLogins,
+      long loginRequestId)
       implements WorkerMessage {}
 
   /** Ends the statements that may be waiting on a dead connection. */
@@ -51,6 +57,7 @@ sealed interface WorkerMessage {
    *
    * @param unreachable the databases to which the worker cannot connect
    * @param failedLogins the result of its {@link LoginChecker}
+   * @param loginRequestId the request of a ping that preceded that result's login
    */
   @Tag(4)
   record Reports(
@@ -59,7 +66,8 @@ sealed interface WorkerMessage {
       long sequence,
       List<JobReport> jobs,
       List<Database> unreachable,
-      List<Database> failedLogins)
+      List<Database> failedLogins,
+      long loginRequestId)
       implements WorkerMessage {}
 
   record JobReport(int shard, long jobNumber, long revision, WorkReport report) {}

@@ -39,9 +39,14 @@ public final class Workers {
     return dispatcher::getWork;
   }
 
+  public void requestLogins() {
+    Optional.ofNullable(dispatcher).ifPresent(Dispatcher::requestLogins);
+  }
+
   /** Returns why the control nodes of {@code site} could not steer the databases. */
-  public Optional<String> findLoginFailure(Site site) {
-    return Optional.ofNullable(dispatcher).flatMap(current -> current.findLoginFailure(site));
+  public Optional<String> findLoginFailure(Site site, boolean awaitsRequest) {
+    return Optional.ofNullable(dispatcher)
+        .flatMap(current -> current.findLoginFailure(site, awaitsRequest));
   }
 
   public void endTerm() {
