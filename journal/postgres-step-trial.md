@@ -29,6 +29,7 @@ The gate stays closed while that standby copies a table or lacks the previous sc
 
 **Mistakes.** The first version read the sum of 64-bit hashes as a `long`, which failed every trial.
 An independent tester then found that an event trigger which logs DDL to a table failed every trial, because the test for writes of the plan's SQL saw its insert. That test now yields to an enabled event trigger, and the standby's trial has the apply worker's replication role.
+The wider check of the row type first refused a mere domain over it too, which `PositionalFunctionsIT` showed. Without a replaced column, only a stored column counts.
 
 **Cost.** Each of these steps takes its lock twice. With 1,100 partitions on a busy machine, the failing trial blocked the table for 4 to 6 s. A new table's copy waits for the command, and contract waits for a running copy.
 

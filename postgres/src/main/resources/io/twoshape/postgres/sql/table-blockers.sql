@@ -113,9 +113,14 @@ SELECT 'stored-row-type', ARRAY[pg_describe_object(classid, objid, objsubid), ta
 FROM plan, tables JOIN pg_type AS row_type ON typrelid = tables.oid
   JOIN pg_type ON pg_type.oid = row_type.oid OR pg_type.typbasetype = row_type.oid AND pg_type.oid IN (TABLE reserved_types)
   JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, pg_type.typarray)
--- PostgreSQL also refuses to add a column with a default, as expand or contract does.
-WHERE (replaced <> '{}' OR changes_columns OR is_starting) AND deptype = 'n'
+WHERE replaced <> '{}' AND deptype = 'n'
   AND (classid = 'pg_type'::regclass AND objid NOT IN (TABLE reserved_types) OR EXISTS (SELECT FROM pg_class WHERE classid = tableoid AND oid = objid AND relkind <> 'v'))
+UNION
+-- If a table stores the row type, PostgreSQL refuses to add a column with a default, as expand or contract does.
+SELECT 'stored-row-type', ARRAY[pg_describe_object(classid, objid, objsubid), table_id::text]::text[]
+FROM plan, row_types JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = id
+  JOIN pg_class ON classid = pg_class.tableoid AND objid = pg_class.oid
+WHERE replaced = '{}' AND (changes_columns OR is_starting) AND deptype = 'n' AND relkind IN ('r', 'p', 'm')
 UNION
 SELECT 'track-counts', ARRAY['track_counts']::text[] WHERE NOT current_setting('track_counts')::boolean
 UNION
