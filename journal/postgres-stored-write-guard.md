@@ -44,7 +44,7 @@ The first version's conditions also tested the session's settings, and PostgreSQ
 A reviewer listed them from this entry. Both replaced the new version's value.
 
 - **A changed key of a partitioned table.** A row that changes its partition fires no `AFTER UPDATE` trigger of a user. A `BEFORE UPDATE` trigger now announces the row, and the condition of the `AFTER INSERT` or `AFTER UPDATE` trigger takes the announcement and sets the flag.
-  The announcement names its statement and trigger depth, because a later trigger can skip the row. Each insert into a partitioned table evaluates one more condition, which was not measured.
+  A later trigger can skip the row, so the announcement names its query and trigger depth. An independent tester showed that it then failed the next insert of the same query, so the end of the statement now removes it (`insertPassesAfterAKeyChangeThatATriggerSkips`). Each insert into a partitioned table evaluates one more condition, which was not measured.
 - **A column in a foreign key with an action.** The action runs inside a trigger, where the condition already sets no flag. The function's own exemption was therefore reached only by a client's statement, and is gone.
 
 ## What still applies

@@ -25,6 +25,7 @@ No name is free, and a read fails for every role. `pg_dump` skips a generated co
 **Bugs of the first version,** found by an independent tester:
 
 - Every failing column had the type `text`. A statement that was prepared during the trial kept that type, and still failed after `enable-old-shape`. The column now has the old one's type and collation.
+- The statement trigger read the client's whole text for each statement, and took another table's `note = DEFAULT` for an old name. It now reads that text once, and only its statements that name the table.
 - A view with `count(t.*)`, or a child table's trigger with `SELECT * INTO` from the qualified table, failed the new version. A function now keeps its table readable if it names it with the schema, or with a `search_path` of its own.
 
 **Costs.** A `SELECT *` that was prepared during the trial must be prepared again, because the columns change. Enabling such a table needs its exclusive lock. A write that names an old column fails with `428C9` instead of `55000`, and a read with `22P02`. A view that is created on an old name during the trial holds the next step until it is dropped.

@@ -1,6 +1,7 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.epoch.Phase;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,18 @@ final class DefaultAssignmentIT extends ShapeFixture {
       "CREATE TABLE parents (id bigint PRIMARY KEY); INSERT INTO parents VALUES (0), (1), (2);";
 
   DefaultAssignmentIT() throws Exception {}
+
+  @Test
+  void defaultOfADroppedColumnThatAcceptsNoValueIsRefused() {
+    shard.createTables(
+        "CREATE TABLE t (id int PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY)");
+    assertThatThrownBy(
+            () -> shard.inspectPlan(HEADER + "  - drop_column: {column: number, default: 0}"))
+        .hasMessageContaining("'keep_default: true'");
+    assertThat(
+            describePlanBlockers(HEADER + "  - drop_column: {column: number, keep_default: true}"))
+        .isEmpty();
+  }
 
   @Test
   void updateToDefaultNeedsNoView() {

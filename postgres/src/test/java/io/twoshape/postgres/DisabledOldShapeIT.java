@@ -93,6 +93,8 @@ final class DisabledOldShapeIT extends ShapeFixture {
       }
       newApp.execute(
           "INSERT INTO t (id, weight, remark) VALUES (2, 2000, 'c') ON CONFLICT (id) DO UPDATE SET remark = excluded.remark");
+      newApp.execute(
+          "DO $$ BEGIN UPDATE t SET status = NULL /* fax = DEFAULT */; UPDATE pickups SET note = DEFAULT; END $$");
       newApp.execute("BEGIN; UPDATE t SET remark = DEFAULT, weight = DEFAULT; ROLLBACK");
       assertThat(newApp.queryTexts("SELECT weight FROM t ORDER BY id FOR UPDATE"))
           .containsExactly("5000", "2000");
@@ -101,7 +103,7 @@ final class DisabledOldShapeIT extends ShapeFixture {
 
       reopening.run();
       assertThat(oldApp.queryTexts("EXECUTE find_weight (5)")).containsExactly("5");
-      oldApp.execute("DEALLOCATE find_weight");
+      oldApp.execute("DEALLOCATE find_weight; UPDATE pickups SET note = 'a'");
       assertThat(oldApp.queryTexts("EXECUTE read_weight")).containsExactly("1");
       assertThat(oldApp.queryTexts("SELECT (weight, note, fax) FROM t ORDER BY id"))
           .containsExactly("(5,,)", "(2,c,)");

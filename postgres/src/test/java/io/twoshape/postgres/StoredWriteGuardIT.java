@@ -82,6 +82,20 @@ final class StoredWriteGuardIT extends ShapeFixture {
   }
 
   @Test
+  void insertPassesAfterAKeyChangeThatATriggerSkips() {
+    owner.execute(
+        """
+        CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip_row BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION skip_row()
+        """);
+
+    oldApp.execute(
+        "DO $$ BEGIN UPDATE t_v2.t SET id = 3, grams = 0 WHERE id = 1; INSERT INTO t VALUES (4, 7); END $$");
+
+    assertThat(newApp.queryTexts(READ)).containsExactly("(1,5400,7)", "(2,5400,7)", "(4,7000,0)");
+  }
+
+  @Test
   void oldShapeWritesPassAfterAKeyChangeThroughTheView() {
     oldApp.execute(
         """

@@ -413,6 +413,20 @@ public record PlanDryRun(SqlSession session, ShapeLayout layout, List<ShapeLayou
     }
   }
 
+  /** An insert in the new shape assigns the plan's default to the dropped column. */
+  private void requireAssignable(DropColumn drop) {
+    String name = layout.listSources(drop).getFirst().name();
+    if (session.queryBoolean(
+        "SELECT attidentity = 'a' OR attgenerated <> '' FROM pg_attribute WHERE attrelid = ?::regclass AND attname = ?::name",
+        layout.stored().quoteName(),
+        name)) {
+      throw drop.getPosition()
+          .createError(
+              "column %s is GENERATED ALWAYS, so it accepts no 'default'; write 'keep_default: true' instead"
+                  .formatted(name));
+    }
+  }
+
   private void checkColumns(PlanOperation operation) {
     layout.listSources(operation).stream()
         .filter(
@@ -420,6 +434,7 @@ public record PlanDryRun(SqlSession session, ShapeLayout layout, List<ShapeLayou
                 !layout.sharesColumn(operation) && !source.hasDefault() && !source.generated())
         .forEach(source -> requireOmissible(operation, source));
     if (operation instanceof DropColumn drop && drop.getDefaultValue() != null) {
+      requireAssignable(drop);
       runScript(
           operation,
           "SELECT "

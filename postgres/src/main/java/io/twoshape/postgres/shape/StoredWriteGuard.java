@@ -68,7 +68,15 @@ record StoredWriteGuard(ShapeLayout layout) {
             "stored_move",
             "INSERT",
             formatFlagging(IS_ANNOUNCED + " AND " + formatClientCondition(targets)),
-            checkFunction);
+            checkFunction)
+        // A later trigger can skip the row, so the end of the statement takes its announcement.
+        + "CREATE OR REPLACE TRIGGER \"%sstored_move_end\" AFTER %s ON %s WHEN (%s IS NULL) EXECUTE FUNCTION %s();\n"
+            .formatted(
+                TableTriggers.FIRST_PREFIX,
+                TableTriggers.formatUpdateEvent(targets),
+                layout.stored().quoteName(),
+                IS_ANNOUNCED,
+                checkFunction);
   }
 
   private static String formatFlagging(String condition) {

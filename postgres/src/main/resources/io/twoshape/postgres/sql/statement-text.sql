@@ -56,8 +56,11 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF strpos(context, '"') > 0 OR client_text COLLATE "C" ~* 'default|execute' THEN
     PERFORM twoshape.refuse_old_shape()
-    FROM regexp_replace(twoshape.read_running_texts(client_text, context), '''[^'']*''', '', 'g') AS script, unnest(TG_ARGV[1:]) AS name
-    WHERE script ~* ('[\s,("]' || twoshape.format_name_pattern(name)
+    FROM string_to_table(
+        regexp_replace(twoshape.read_running_texts(client_text, context), '''[^'']*''|' || ${comment-pattern}, ' ', 'g'), ';') AS statement,
+      unnest(TG_ARGV[1:]) AS name
+    WHERE statement ~* ('[\s."]' || twoshape.format_name_pattern(TG_TABLE_NAME) || '[\s"(]')
+      AND statement ~* ('[\s,("]' || twoshape.format_name_pattern(name)
                      || '"?(?:\s*=\s*|\s*(?:,[^()]*)?\)\s*=\s*(?:ROW\s*)?\((?:[^;]*,)?\s*)DEFAULT\M')
       AND NOT (EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(TG_ARGV[0]) AND attname = name)
                AND twoshape.has_write_lock(TG_ARGV[0]));
