@@ -88,6 +88,8 @@ final class PartitionFollowerIT {
         "ALTER TABLE logs_1 RENAME TO logs_4; CREATE INDEX ON logs_4 (day)",
         // It has a new constraint.
         "ALTER TABLE logs_1 RENAME TO logs_4; ALTER TABLE logs_4 ADD UNIQUE (day)",
+        // Only the stream has the second of three names.
+        "ALTER TABLE logs_1 RENAME TO logs_4; INSERT INTO logs VALUES (1); ALTER TABLE logs_4 SET SCHEMA archive",
         // Only the stream has the last name.
         "ALTER TABLE logs_1 SET SCHEMA archive; UPDATE logs SET day = 2 WHERE day = 1; DROP TABLE archive.logs_1"
       })

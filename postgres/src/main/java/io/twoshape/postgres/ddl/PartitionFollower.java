@@ -266,17 +266,21 @@ public final class PartitionFollower extends Reconciler {
   }
 
   /**
-   * A job may have renamed, written and dropped a partition between two steps, so that only the
-   * stream has its last name. A later step drops the placeholder as an obsolete copy.
+   * A job may have renamed and written a partition, and then dropped or renamed it before a step, so
+   * that only the stream has that name. A later step drops the placeholder as an obsolete copy.
    */
   private void createPlaceholders(Epoch epoch) {
     Site primarySite = epoch.primarySite();
+    List<String> replacedIds =
+        getSession(primarySite.getOther())
+            .queryTexts(
+                "SELECT former_shared_id FROM twoshape.followed_tables JOIN pg_class ON oid = table_id WHERE former_shared_id IS NOT NULL");
     for (RelationMessage table :
         getSession(primarySite)
             .queryRows(
-                "SELECT twoshape.list_dropped_relations(?)",
+                "SELECT twoshape.list_skippable_relations(?, ?::text[]::uuid[])",
                 row -> RelationMessage.parseMessage(row.getBytes(1)),
-                term.shard().formatSlotName(primarySite))) {
+                term.shard().formatSlotName(primarySite), replacedIds)) {
       getSession(primarySite.getOther())
           .execute(
               "SELECT twoshape.disable_event_triggers(), twoshape.create_placeholder(?, ?, ?); "

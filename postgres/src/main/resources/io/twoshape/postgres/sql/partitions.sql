@@ -27,16 +27,18 @@ CREATE OR REPLACE FUNCTION twoshape.write_followed_tables(shared_ids jsonb) RETU
   ON CONFLICT (table_id) DO UPDATE SET shared_id = excluded.shared_id
 $$;
 
--- At the primary, returns the pgoutput messages that describe a dropped partition to a stream that has stopped.
+-- At the primary, returns the pgoutput messages that describe a partition to a stream that has stopped, if it is
+-- dropped or has one of the replaced_ids, whose rows the standby copies anew. The stream may skip such a table's writes.
 -- Such a message starts with 'R' and the table's id (4).
-CREATE OR REPLACE FUNCTION twoshape.list_dropped_relations(stream_name text) RETURNS SETOF bytea LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION twoshape.list_skippable_relations(stream_name text, replaced_ids uuid[])
+RETURNS SETOF bytea LANGUAGE sql AS $$
   SELECT DISTINCT data
   FROM (SELECT slot_name FROM pg_replication_slots WHERE slot_name = stream_name AND NOT active OFFSET 0) AS slots,
     pg_logical_slot_peek_binary_changes(
       slot_name, NULL, 500000, 'proto_version', '1', 'publication_names', 'twoshape', 'origin', 'none')
   WHERE substr(data, 1, 5) IN (
     SELECT 'R'::bytea || oidsend(table_id) FROM twoshape.followed_tables
-    WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = table_id))
+    WHERE shared_id = ANY (replaced_ids) OR NOT EXISTS (SELECT FROM pg_class WHERE oid = table_id))
 $$;
 
 -- The stream skips the writes to a table outside its subscription, but only if that table exists with their columns.
