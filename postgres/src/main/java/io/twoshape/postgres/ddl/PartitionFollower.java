@@ -266,8 +266,8 @@ public final class PartitionFollower extends Reconciler {
   }
 
   /**
-   * A job may have renamed and written a partition, and then dropped or renamed it before a step, so
-   * that only the stream has that name. A later step drops the placeholder as an obsolete copy.
+   * A job may have renamed and written a partition, and then dropped or renamed it before a step,
+   * so that only the stream has that name. A later step drops the placeholder as an obsolete copy.
    */
   private void createPlaceholders(Epoch epoch) {
     Site primarySite = epoch.primarySite();
@@ -280,7 +280,8 @@ public final class PartitionFollower extends Reconciler {
             .queryRows(
                 "SELECT twoshape.list_skippable_relations(?, ?::text[]::uuid[])",
                 row -> RelationMessage.parseMessage(row.getBytes(1)),
-                term.shard().formatSlotName(primarySite), replacedIds)) {
+                term.shard().formatSlotName(primarySite),
+                replacedIds)) {
       getSession(primarySite.getOther())
           .execute(
               "SELECT twoshape.disable_event_triggers(), twoshape.create_placeholder(?, ?, ?); "
