@@ -40,6 +40,9 @@ final class MoveCommitRaceIT {
       CREATE CONSTRAINT TRIGGER defer_constraints AFTER INSERT ON checks INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION defer_constraints();
       """;
 
+  private static final String READ_ONLY_CHECK =
+      "BEGIN; INSERT INTO notes VALUES (%s); SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE; COMMIT";
+
   private final TestServer serverA = TestServer.create();
   private final DrivenShard shard = new DrivenShard(serverA, TestServer.getShared(Site.B));
   private final MoveFixture move = new MoveFixture(shard);
@@ -119,10 +122,11 @@ final class MoveCommitRaceIT {
   }
 
   @Test
-  void procedureCommitsRepeatedlyAndKeepsAtMostOneCursor() {
+  void sessionKeepsAtMostOneCursor() {
     try (SqlSession app = shard.connect(Site.A, "app", "public")) {
-      app.execute(
-          "DO $$ DECLARE i int; BEGIN FOR i IN SELECT generate_series(101, 120) LOOP INSERT INTO notes VALUES (i); COMMIT; END LOOP; END $$");
+      for (int id = 101; id <= 120; id++) {
+        app.execute(READ_ONLY_CHECK.formatted(id));
+      }
       assertThat(app.queryLong("SELECT count(*) FROM notes WHERE id BETWEEN 101 AND 120"))
           .isEqualTo(20);
       assertThat(app.queryTexts("SELECT name FROM pg_cursors WHERE is_holdable"))
@@ -130,12 +134,38 @@ final class MoveCommitRaceIT {
     }
   }
 
+  /** COPY FREEZE refuses a session that has a cursor. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DO $$ BEGIN INSERT INTO notes VALUES (17); COMMIT; END $$",
+        "BEGIN; INSERT INTO notes VALUES (18); COMMIT /* constraints */"
+      })
+  void commitWithoutSetConstraintsLeavesNoCursor(String sql) {
+    assertNoCursorRemains(sql);
+  }
+
+  @Test
+  @ExpectedFailure("the session's cursors")
+  void commitAfterSetConstraintsInReadOnlyModeLeavesNoCursor() {
+    assertNoCursorRemains(READ_ONLY_CHECK.formatted(19));
+  }
+
+  private void assertNoCursorRemains(String sql) {
+    try (SqlSession app = shard.connect(Site.A, "app", "public")) {
+      app.execute(sql);
+      assertThat(app.queryTexts("SELECT name FROM pg_cursors WHERE is_holdable"))
+          .as("the session's cursors")
+          .isEmpty();
+    }
+  }
+
   @Test
   void prepareThatResemblesSetConstraintsSucceeds() {
     try (SqlSession app = shard.connect(Site.A, "app", "public")) {
       app.execute("BEGIN; INSERT INTO notes VALUES (16)");
-      app.execute("PREPARE TRANSACTION 'constraints'");
-      app.execute("COMMIT PREPARED 'constraints'");
+      app.execute("PREPARE TRANSACTION 'set constraints'");
+      app.execute("COMMIT PREPARED 'set constraints'");
       assertThat(app.queryTexts("SELECT id FROM notes")).contains("16");
     }
   }

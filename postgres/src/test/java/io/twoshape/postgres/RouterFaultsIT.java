@@ -13,14 +13,17 @@ import io.twoshape.postgres.term.Shard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,6 +115,28 @@ final class RouterFaultsIT {
     if (fault != Fault.RESTARTS_WITHOUT_SOURCE) {
       move.awaitProblem(expected);
     }
+  }
+
+  @Test
+  void routerThatCannotFollowASiteKeepsTheRecentReportOfAnother() throws Exception {
+    injectFault(Fault.LOSES_TARGET);
+    move.awaitProblem("its router cannot follow");
+    // This stands for the report of a second router, and stays recent.
+    move.runSql(
+        getPrimary(),
+        "admin",
+        "UPDATE twoshape.poolers SET problem = '', report_time = now() + '1 h'");
+    Set<String> pollTimes = new HashSet<>();
+    shard.waitUntil(
+        () -> {
+          pollTimes.addAll(
+              shard.queryAsAdmin(
+                  getPrimary(),
+                  "SELECT query_start FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'twoshape route' AND query = 'EXECUTE read_defaults'"));
+          return pollTimes.size() > 2;
+        });
+    assertThat(shard.queryAsAdmin(getPrimary(), "SELECT problem FROM twoshape.poolers"))
+        .containsExactly("");
   }
 
   @ParameterizedTest

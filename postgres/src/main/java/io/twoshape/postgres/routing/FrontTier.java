@@ -54,6 +54,7 @@ final class FrontTier implements Tier {
               });
     }
     linkPooler.addFixedPools(lines);
+    pooler.setLinkPooler(linkPooler);
     linksByName.values().forEach(link -> link.startClients(options.roles(), threads));
   }
 

@@ -60,6 +60,7 @@ final class Pooler implements AutoCloseable {
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean searchDue = new AtomicBoolean(true);
   private final Thread thread = Thread.ofVirtual().unstarted(this::repeatChecks);
+  private volatile Optional<Pooler> linkPooler = Optional.empty();
   private boolean reusesPort;
   private int checkCountSinceDiscovery;
   private volatile String failure = "";
@@ -145,6 +146,11 @@ final class Pooler implements AutoCloseable {
     closedLinesByPool.put(pool, line);
   }
 
+  /** {@code pooler} has the link pools to which this one's pools lead. It may be this one. */
+  void setLinkPooler(Pooler pooler) {
+    linkPooler = Optional.of(pooler);
+  }
+
   boolean hasPausedTarget() {
     return targets.values().stream().anyMatch(PoolTarget::paused);
   }
@@ -227,6 +233,20 @@ final class Pooler implements AutoCloseable {
         LOG.warn("a PgBouncer process has not finished its commands: {}", e.toString());
       }
     }
+  }
+
+  /**
+   * Returns false if {@code line} leads to no link pool. A step calls this, so it takes no lock.
+   */
+  private boolean tryKillLink(PoolLine line) {
+    Optional<Pooler> owner =
+        linkPooler.filter(each -> each.consoleUrl.getSingleAddress().equals(line.address()));
+    owner.ifPresent(
+        each -> {
+          each.killPool(line.database());
+          each.wakeUps.release();
+        });
+    return owner.isPresent();
   }
 
   /** The lock keeps a lost process from being closed meanwhile. */
@@ -345,7 +365,7 @@ final class Pooler implements AutoCloseable {
                 file,
                 targets,
                 new PauseExpiry(targets, pauseTimeoutsByPool),
-                new StuckConnections(console, closedLinesByPool),
+                new StuckConnections(console, closedLinesByPool, this::tryKillLink),
                 batch,
                 wakeUps::release);
         processes.add(process);

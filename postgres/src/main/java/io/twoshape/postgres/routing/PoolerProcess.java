@@ -218,6 +218,11 @@ final class PoolerProcess implements AutoCloseable {
     for (String pool : Set.copyOf(pendingKills)) {
       console.killPool(pool);
       pendingKills.remove(pool);
+      // A link pool needs no RELOAD, which before 1.24 would close the other links' TLS
+      // connections.
+      if (Optional.ofNullable(targets.get(pool)).filter(PoolTarget::isFixed).isPresent()) {
+        console.resumePools(Set.of(pool));
+      }
     }
     Map<String, PoolState> states = console.readPoolStates();
     var _ = Optional.ofNullable(pauseConsole).flatMap(PauseConsole::findRefusal);
@@ -246,9 +251,10 @@ final class PoolerProcess implements AutoCloseable {
       poolMinimum.restoreValue();
       connectionLimit.restoreValue();
       for (String pool : Sets.intersection(stuckConnections.takeStuckPools(), routed.keySet())) {
-        LOG.warn("disconnecting pool {}, whose requests to the closed site get no answer", pool);
-        console.killPool(pool);
-        console.resumePools(Set.of(pool));
+        LOG.warn("disconnecting the requests of pool {} that wait for the closed site", pool);
+        if (!stuckConnections.tryKillLink(pool)) {
+          disconnectPool(pool);
+        }
       }
       for (String pool : Set.copyOf(Sets.intersection(pendingReconnects, states.keySet()))) {
         console.reconnectPool(pool);
@@ -258,6 +264,19 @@ final class PoolerProcess implements AutoCloseable {
     } else {
       pausePools(held, states);
     }
+  }
+
+  /** KILL ends every client, so the transactions at the open site get time to finish first. */
+  private void disconnectPool(String pool) throws InterruptedException {
+    var _ = sendPauses(Set.of(pool));
+    Stopwatch pauseAge = Stopwatch.createStarted();
+    while (pauseAge.elapsed().compareTo(PAUSE_TIMEOUT) < 0
+        && console.listServerConnections().stream()
+            .anyMatch(connection -> connection.pool().equals(pool) && !connection.isObsolete())) {
+      Thread.sleep(IDLE_POLL_INTERVAL);
+    }
+    console.killPool(pool);
+    console.resumePools(Set.of(pool));
   }
 
   /** Before 1.24, a RELOAD with TLS interrupts the logins of the pools that have resumed. */

@@ -25,21 +25,26 @@ public final class PoolerRegistry {
    */
   record Entry(Report report, Duration reportAge, Optional<Duration> lateAge) {}
 
-  /** Prepares a session for {@link #formatReport} and {@link #formatAcknowledgement}. */
+  private static final String UNOBSERVED_SITE = "its router cannot follow the database at site ";
+
+  /**
+   * Prepares a session for {@link #formatReport} and {@link #formatAcknowledgement}. A router that
+   * cannot follow the other site keeps the recent report of a second router that can.
+   */
   static final String PREPARATION =
       """
       PREPARE report AS
         INSERT INTO twoshape.poolers (name, duty, uses_link, problem, delay, wait_ms) VALUES ($1, $2, $3, $4, $5, $6)
         ON CONFLICT (name) DO UPDATE SET (duty, uses_link, problem, delay, wait_ms, report_time) =
-          (excluded.duty, excluded.uses_link, excluded.problem, excluded.delay, excluded.wait_ms, excluded.report_time);
+          (excluded.duty, excluded.uses_link, excluded.problem, excluded.delay, excluded.wait_ms, excluded.report_time)
+        WHERE NOT excluded.problem ^@ %1$s OR poolers.problem ^@ %1$s OR poolers.report_time < excluded.report_time - interval '1.5 s';
       PREPARE acknowledge AS
         UPDATE twoshape.poolers SET acknowledged_epoch = greatest(acknowledged_epoch, $2) WHERE name = $1
-      """;
+      """
+          .formatted(Sql.quoteText(UNOBSERVED_SITE));
 
   /** A session named "twoshape router" stems from an earlier release. See routing.sql. */
   static final String APPLICATION_NAME = "twoshape route";
-
-  private static final String UNOBSERVED_SITE = "its router cannot follow the database at site ";
 
   private PoolerRegistry() {}
 

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -21,12 +23,20 @@ final class StuckConnections {
 
   private final PoolerConsole console;
   private final Map<String, PoolLine> closedLinesByPool;
+  private final Predicate<PoolLine> linkKiller;
   private final Map<String, Stopwatch> switchAgesById = new HashMap<>();
 
-  /** {@code closedLinesByPool} is a live view of each pool's line for its closed site. */
-  StuckConnections(PoolerConsole console, Map<String, PoolLine> closedLinesByPool) {
+  /**
+   * @param closedLinesByPool a live view of each pool's line for its closed site
+   * @param linkKiller kills the link pool to which a line leads, or returns false if there is none
+   */
+  StuckConnections(
+      PoolerConsole console,
+      Map<String, PoolLine> closedLinesByPool,
+      Predicate<PoolLine> linkKiller) {
     this.console = console;
     this.closedLinesByPool = closedLinesByPool;
+    this.linkKiller = linkKiller;
   }
 
   /** Precedes the RELOAD for {@code pools}, after which no column shows a connection's site. */
@@ -51,6 +61,11 @@ final class StuckConnections {
         switchAgesById.putIfAbsent(connection.id(), Stopwatch.createStarted());
       }
     }
+  }
+
+  /** Ends the stuck connections of {@code pool} alone, if they lead to a link pool. */
+  boolean tryKillLink(String pool) {
+    return linkKiller.test(Objects.requireNonNull(closedLinesByPool.get(pool)));
   }
 
   /** Returns each pool that still has a recorded connection after the timeout, once. */

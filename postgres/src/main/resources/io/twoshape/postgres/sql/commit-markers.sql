@@ -55,8 +55,9 @@ BEGIN
         RETURN NULL;
       END IF;
     END IF;
-    -- This may still not be the commit. PREPARE TRANSACTION refuses a held cursor.
-    IF current_query() COLLATE "C" !~* 'prepare\s+transaction' THEN
+    -- This may still not be the commit. A held cursor stays in the session, and PREPARE TRANSACTION refuses it.
+    IF current_query() COLLATE "C" !~* 'prepare\s+transaction' AND call_stack COLLATE "C" !~ '\mCOMMIT\M'
+      AND (strpos(call_stack, chr(10)) > 0 OR current_query() COLLATE "C" ~* 'set\s+constraints') THEN
       PERFORM twoshape.defer_commit_lock();
       RETURN NULL;
     END IF;

@@ -141,7 +141,14 @@ final class PoolerIT {
   /** No seal ends these transactions, as none does behind a silent host or a frozen PgBouncer. */
   @Test
   void switchEndsTheConnectionsThatRemainAtTheClosedSite() throws Exception {
-    startWithSettings("");
+    pgbouncer = new TestPooler(server);
+    TestProxy proxy = startPoolerBehindProxy(UnaryOperator.identity());
+    AtomicBoolean wasPaused = new AtomicBoolean();
+    proxy.requestFilter =
+        text -> {
+          wasPaused.compareAndSet(false, text.contains("PAUSE \""));
+          return text;
+        };
     pooler.addFixedPools(Map.of("other", PoolLine.createForDatabase(source)));
     SqlSession other =
         SqlSession.createWithoutSettings(pgbouncer.createUrl("other", "app"), TIMEOUT);
@@ -162,9 +169,31 @@ final class PoolerIT {
         .followDatabase(Site.B, ++epoch, true);
     SqlSession console = connectConsole();
     waitUntil(() -> countPoolConnections(console, "sv_active") == 0 && !isPaused(console));
+    // A pause lets the requests at the open site finish.
+    waitUntil(wasPaused::get);
     assertThat(queryDatabase(other))
         .as("a transaction whose pool has a new line, but no closed site")
         .isEqualTo(source.database());
+  }
+
+  @Test
+  void switchAwayFromAStuckLinkKeepsThePoolsOtherClients() throws Exception {
+    startWithSettings("");
+    pooler.addFixedPools(Map.of("link", PoolLine.createForDatabase(source)));
+    pooler.setLinkPooler(pooler);
+    PoolLine linkLine = PoolLine.createForDatabase(pgbouncer.createUrl("link", "app"));
+    pooler.routePool(POOL, linkLine, ++epoch);
+    SqlSession console = connectConsole();
+    waitUntil(
+        () ->
+            console.queryRows("SHOW DATABASES", row -> row.getString("database")).contains("link"));
+    SqlSession healthy = connectClient();
+    connectClient().execute("BEGIN");
+
+    pooler.setClosedLine(POOL, linkLine);
+    routePool(target);
+    waitUntil(() -> countPoolConnections(console, "sv_active") == 0 && !isPaused(console));
+    assertThat(queryDatabase(healthy)).isEqualTo(target.database());
   }
 
   @Test
