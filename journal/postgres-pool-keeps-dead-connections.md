@@ -10,9 +10,12 @@
 
 **Rejected, by reasoning.** `close_needed` alone: before 1.24, any `RELOAD` sets it on all TLS connections, and so does a router's restart with other options. A long transaction at the open site would then disconnect the whole pool.
 
-**Cost.** One `SHOW POOLS` in the pause. That `KILL` also disconnects the pool's other clients.
+**A regression.** An independent test of this fix found that the `KILL` of the front pool failed six healthy writers at the open site, five of them after their commit had applied.
+Now the router kills only the former link pool. Without a link, it first pauses the front pool until only obsolete connections are left, or for 1 s.
 
-**Test.** `PoolerIT.switchEndsTheConnectionsThatRemainAtTheClosedSite`.
+**Cost.** One `SHOW POOLS` in the pause. Without a link, the pool's other clients are disconnected too.
+
+**Tests.** `PoolerIT.switchEndsTheConnectionsThatRemainAtTheClosedSite` and `switchAwayFromAStuckLinkKeepsThePoolsOtherClients`.
 
 **Open.** A short stall of the PgBouncer beside the source still fails the requests in it (`TwoTierRouteIT.stallOfThePgBouncerBesideTheSourceFailsNoRequest`). The applications' router cannot tell them from a long transaction, which the seal must end.
 An acknowledgement by the source's router would abort each seal beside such a stall, and was not tried.

@@ -15,6 +15,8 @@
 
 **Wrong guess.** The first version forgot an inherited pause once it had resumed the pool, so the queued clients still hung. The table-driven test showed that.
 
+**A regression.** An independent test found that such a router also held the gate beside a healthy second one, because both write one row. Its report now replaces a healthy one only once that is 1.5 s old (`RouterFaultsIT.routerThatCannotFollowASiteKeepsTheRecentReportOfAnother`).
+
 **Rejected, by reasoning.** An expiry that raises the version in the pool file: a former primary can report the handover's epoch while closed, so the expired line would tie with the real one.
 One timeout of 5 s: while both sites answer that they are closed, errors serve a client no better than a wait.
 

@@ -24,3 +24,6 @@ That transaction blocks each seal until it ends (`triggerThatDefersConstraintsDo
 So wherever the trigger cannot be sure that it runs in the commit, it declares such a cursor, whose query takes the lock. Both tests above now pass.
 The cursor does not replace the trigger, because `PREPARE TRANSACTION` refuses a transaction that has declared one. That now happens to the two cases above, with an error before anything is prepared.
 A session keeps at most one such cursor. A transaction that runs `CLOSE ALL` after the cursor's declaration still commits without the lock (`commitAfterCloseAllInReadOnlyModeAppliesOnlyIfItIsAnswered`).
+
+**A regression.** An independent test found that every procedure that committed then left that cursor, which fails a later `COPY FREEZE`. A `COMMIT` in the call stack, or a query without `SET CONSTRAINTS`, now takes the lock directly (`commitWithoutSetConstraintsLeavesNoCursor`).
+A wrong guess there only takes the lock early, which aborts a seal. The remaining cases still leave the cursor, because no code runs after a commit (`commitAfterSetConstraintsInReadOnlyModeLeavesNoCursor`).
