@@ -16,13 +16,14 @@ Any majority of the former voters contains one that took part in the change and 
 A standby that had been cut off during the replacements then confirmed them (`replacedReplicasOnOldDisksTrustNoStandbyThatMissedTheChange`).
 
 An independent tester of that fix showed the same on real processes, and two more faults. A refused `export --lost-site` counted as the operator's word, because it reads the shards through the route of `confirm-primary`.
-Such a read now permits elections only on nodes without an epoch, which then take none from a peer. And two rebooted sites with outdated checkpoints each took themselves for the primary, and waited for the other.
+Such a read now permits elections only on nodes without an epoch. And two rebooted sites with outdated checkpoints each took themselves for the primary, and waited for the other.
 Both now wait for a control leader, and `confirm-primary` needs neither that nor the other site.
 
 **Cost.** After a reboot of a shard's majority, it needs a control leader or `cluster confirm-primary`.
 `primaryThatNeverHadAStandbyServesOnceItHearsTheOtherSite` now restarts processes, and a new test follows the remedy after a reboot.
 
-A standby is exempt, and so is a shard whose checkpoint lacks a known promotion, which could otherwise not be promoted again. That leaves a gap for a backup between a promotion and the next checkpoint.
+A standby is exempt, and so is a shard whose checkpoint lacks a known promotion, which could otherwise not be promoted again. The tester showed that these exemptions also covered a primary whose checkpoint preceded its cutover. So a node that a poll has admitted now also serves nothing until its map is confirmed (`primaryThatRebootsJustAfterACutoverServesOnlyWithAControlLeader`).
+That test failed at first, because the new leader admitted the third replica at a barrier. Such a leader now admits nobody.
 The control log's own former voters have [nobody to ask](membership-changes.md#what-no-protocol-can-do).
 
 ## A site from before its move

@@ -17,6 +17,14 @@ public interface RecoveryGuard {
     return true;
   }
 
+  /** Reports an admission that rests on the other voters' disks, and on no leader or boot record. */
+  default void onAdmittedByPoll() {}
+
+  /** Returns false while this replica, as a leader, must leave its followers to their own polls. */
+  default boolean allowsBarrier() {
+    return true;
+  }
+
   /** Returns false while {@link RaftSettings#trustDisk} could discard a committed entry. */
   default boolean allowsTrust() {
     return true;

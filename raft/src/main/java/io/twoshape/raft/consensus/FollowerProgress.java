@@ -182,7 +182,7 @@ final class FollowerProgress {
   void advanceRecovery(Supplier<LogPosition> appendBarrier) {
     if (barrier == null) {
       barrier = appendBarrier.get();
-    } else if (barrier.index() <= replica.applier.getCommitIndex()) {
+    } else if (barrier.index() <= replica.applier.getCommitIndex() && replica.recovery.allowsBarrier()) {
       replica.node.send(
           followerId, new RaftMessage.BarrierCommitted(replica.groupId, nonce, barrier));
     }

@@ -63,6 +63,10 @@ final class Recovery {
     this.guard = guard;
   }
 
+  boolean allowsBarrier() {
+    return guard.allowsBarrier();
+  }
+
   long getNonce() {
     return nonce;
   }
@@ -267,6 +271,9 @@ final class Recovery {
     pollId++;
     pollStartTick = tickNumber;
     if (stable) {
+      if (!isAdmitted() && !trustDisk && best.position().index() > 1) {
+        guard.onAdmittedByPoll();
+      }
       recordAdmission(
           requiredReplies.stream().mapToLong(RecoveryReply::term).max().orElse(0),
           requiredReplies.stream()

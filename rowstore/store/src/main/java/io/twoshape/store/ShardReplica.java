@@ -172,6 +172,18 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
         || !shard.isPrimaryIn(announced.number() > 0 ? announced : state.getCommittedEpoch());
   }
 
+  /** An outdated checkpoint can make a primary look like a standby, so serving is guarded too. */
+  @Override
+  public void onAdmittedByPoll() {
+    node.epochs().requireCurrentMap();
+  }
+
+  /** A follower that this leader had admitted would serve without a current map. */
+  @Override
+  public boolean allowsBarrier() {
+    return !node.epochs().isAwaitingCurrentMap();
+  }
+
   @Override
   public boolean allowsTrust() {
     return !trustCheck.hasMissingChanges();

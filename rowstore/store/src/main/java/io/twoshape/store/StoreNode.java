@@ -59,6 +59,9 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
 
   private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  private static final String UNCONFIRMED_MAP_REASON =
+      "no control leader has confirmed that the replicas have not been replaced; start the control nodes, or run 'cluster confirm-primary' if these disks are not old copies";
+
   private final RaftHost raft;
   private final ShardMapFile mapFile;
   private final ControlLink controlLink;
@@ -74,6 +77,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder workOrder = WorkOrder.NONE;
   private boolean warmingUp;
+  private boolean awaitingCurrentMap;
   private volatile long certificateExpiryMillis = Long.MAX_VALUE;
 
   public StoreNode(
@@ -349,6 +353,16 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   }
 
   @Override
+  public void requireCurrentMap() {
+    awaitingCurrentMap = !controlLink.isMapCurrent();
+  }
+
+  @Override
+  public boolean isAwaitingCurrentMap() {
+    return awaitingCurrentMap;
+  }
+
+  @Override
   public boolean isMapConfirmed() {
     return controlLink.isMapConfirmed();
   }
@@ -372,12 +386,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
 
   @Override
   public boolean isSiteConfirmed() {
-    return promotions.isConfirmed();
+    return promotions.isConfirmed() && !awaitingCurrentMap;
   }
 
   @Override
   public boolean isSiteConfirmedFor(Epoch committed) {
-    return promotions.isConfirmed() && promotions.isConfirmedFor(committed);
+    return isSiteConfirmed() && promotions.isConfirmedFor(committed);
   }
 
   @Override
@@ -439,7 +453,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
         return Optional.of(
             "shard "
                 + shard.index()
-                + " is recovering, and no control leader has confirmed that its replicas have not been replaced; start the control nodes, or run 'cluster confirm-primary' if these disks are not old copies");
+                + " is recovering, and " + UNCONFIRMED_MAP_REASON);
       }
       if (group.recovering() || group.leaderId() == NodeInfo.NO_NODE) {
         return Optional.of(
@@ -469,6 +483,9 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     if (epoch.number() == 0) {
       return Optional.of("no epoch has arrived from the control leader or the other site");
     }
+    if (awaitingCurrentMap && epoch.primarySite() == node.self().site()) {
+      return Optional.of(UNCONFIRMED_MAP_REASON);
+    }
     if (!isSiteConfirmed()
         && epoch.primarySite() == node.self().site()
         && !getReplicas().isEmpty()) {
@@ -488,6 +505,10 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   }
 
   private void tick() {
+    if (awaitingCurrentMap && controlLink.isMapCurrent()) {
+      awaitingCurrentMap = false;
+      onPromotionsChanged();
+    }
     replicas.getAll().forEach(ShardReplica::tick);
     raft.setRequestBacklogNanos(node.network().getClientBacklogNanos());
     leadershipPacer.onTick();

@@ -3,6 +3,8 @@ package io.twoshape.simulator;
 import static io.twoshape.simulator.ScriptedCluster.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.store.control.ControlMessage;
+import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
@@ -177,6 +179,40 @@ class OldDiskScheduleTest {
     storesAtB.forEach(cluster::restartNode);
 
     assertSiteADoesNotServe();
+  }
+
+  /** Its checkpoints still name it the standby, which may elect leaders without a control leader. */
+  @Test
+  void primaryThatRebootsJustAfterACutoverServesOnlyWithAControlLeader() {
+    advanceTo(Phase.READ_FLIP);
+    storesAtB.forEach(node -> node.findReplica(0).group().requestCheckpoint());
+    runSeconds(1);
+    harness.runCommand(new Command.Advance(Phase.SITE_CUTOVER, true));
+    runSeconds(1);
+    cluster.getNodes(NodeInfo.Role.CONTROL).forEach(SimNode::losePower);
+    storesAtB.forEach(SimNode::losePower);
+    runSeconds(1);
+    // Site B elects its leaders before it gets the epoch from site A.
+    MessageFilter epochs =
+        world
+            .getNetwork()
+            .drop(
+                message ->
+                    message.protocol().equals(ControlMessage.PROTOCOL)
+                        && message.decodeMessage() instanceof ControlMessage.Committed);
+    storesAtB.forEach(cluster::restartNode);
+    runSeconds(10);
+    assertThat(cluster.findLeader(new Group(Site.B, 0))).isNotNull();
+    epochs.remove();
+    runSeconds(5);
+
+    assertThat(storesAtB).allMatch(node -> node.findStore().getAnnouncedEpoch().number() > 0);
+    assertThat(storesAtB)
+        .filteredOn(node -> !node.findReplica(0).group().getStatus().recovering())
+        .isNotEmpty()
+        .noneMatch(node -> node.findStore().isSiteConfirmed());
+    cluster.getNodes().forEach(cluster::restartNode);
+    writeStatuses(1);
   }
 
   @Test

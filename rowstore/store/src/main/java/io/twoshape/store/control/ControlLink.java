@@ -199,7 +199,7 @@ public final class ControlLink {
    * Returns whether the map is known to be as new as this process. Another store node cannot tell,
    * since it may have been cut off while the replicas moved.
    */
-  private boolean isMapCurrent() {
+  public boolean isMapCurrent() {
     return operatorConfirmed || map.version() >= currentMapVersion;
   }
 
@@ -210,7 +210,7 @@ public final class ControlLink {
 
   /**
    * Lets the shards elect leaders for a command that only reads their state. That is not the
-   * operator's word, so they may do so only while they cannot serve.
+   * operator's word, so it counts only on a node without an epoch.
    */
   public void prepareSurvey() {
     startMapConfirmation();
@@ -332,7 +332,7 @@ public final class ControlLink {
     Epoch stored = node.findNewestLeaderEpoch();
     if (epoch.number() > 0
         || operatorConfirmed
-        || (otherSiteEmpty && !needsControlEpoch(stored))
+        || otherSiteEmpty
         || (node.isDiskTrusted() && !stored.replicating())) {
       acceptEpoch(stored);
     }
@@ -401,7 +401,6 @@ public final class ControlLink {
     // The first epoch lets the node serve. A control node that does not lead may have restarted
     // too, and know no more than its checkpoint.
     if (committed != null
-        && (committed.number() == 0 || !needsControlEpoch(committed))
         && (epoch.number() > 0
             || senderId == controlLeaderId
             || isStoreNode(senderId, self.site())
@@ -409,11 +408,6 @@ public final class ControlLink {
       otherSiteEmpty |= committed.number() == 0;
       acceptEpoch(committed);
     }
-  }
-
-  /** The leaders that a survey has let this site elect must not serve on a peer's epoch. */
-  private boolean needsControlEpoch(Epoch first) {
-    return surveyed && epoch.number() == 0 && !isMapCurrent() && first.primarySite() == self.site();
   }
 
   private boolean isStoreNode(int nodeId, Site site) {

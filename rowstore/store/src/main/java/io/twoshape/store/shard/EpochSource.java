@@ -39,4 +39,11 @@ public interface EpochSource {
   default boolean allowsPrimaryElections() {
     return true;
   }
+
+  /** Keeps the site unconfirmed until a control leader or the operator has confirmed the map. */
+  default void requireCurrentMap() {}
+
+  default boolean isAwaitingCurrentMap() {
+    return false;
+  }
 }
