@@ -20,7 +20,7 @@ Such a read now permits elections only on nodes without an epoch. And two reboot
 Both now wait for a control leader, and `confirm-primary` needs neither that nor the other site.
 
 **Cost.** After a reboot of a shard's majority, it needs a control leader or `cluster confirm-primary`.
-`primaryThatNeverHadAStandbyServesOnceItHearsTheOtherSite` now restarts processes, and a new test follows the remedy after a reboot.
+`primaryThatNeverHadAStandbyServesOnceItHearsTheOtherSite` and `restartedPrimaryWithoutControlServesOnceItHearsTheStandby` now restart processes, and new tests follow the remedy after a reboot.
 
 A standby is exempt, and so is a shard whose checkpoint lacks a known promotion, which could otherwise not be promoted again. The tester showed that these exemptions also covered a primary whose checkpoint preceded its cutover. So a node that a poll has admitted now also serves nothing until its map is confirmed (`primaryThatRebootsJustAfterACutoverServesOnlyWithAControlLeader`).
 That test failed at first, because the new leader admitted the third replica at a barrier. Such a leader now admits nobody.

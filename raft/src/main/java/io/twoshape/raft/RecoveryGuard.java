@@ -17,7 +17,9 @@ public interface RecoveryGuard {
     return true;
   }
 
-  /** Reports an admission that rests on the other voters' disks, and on no leader or boot record. */
+  /**
+   * Reports an admission that rests on the other voters' disks, and on no leader or boot record.
+   */
   default void onAdmittedByPoll() {}
 
   /** Returns false while this replica, as a leader, must leave its followers to their own polls. */

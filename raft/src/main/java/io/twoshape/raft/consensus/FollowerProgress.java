@@ -182,7 +182,8 @@ final class FollowerProgress {
   void advanceRecovery(Supplier<LogPosition> appendBarrier) {
     if (barrier == null) {
       barrier = appendBarrier.get();
-    } else if (barrier.index() <= replica.applier.getCommitIndex() && replica.recovery.allowsBarrier()) {
+    } else if (barrier.index() <= replica.applier.getCommitIndex()
+        && replica.recovery.allowsBarrier()) {
       replica.node.send(
           followerId, new RaftMessage.BarrierCommitted(replica.groupId, nonce, barrier));
     }

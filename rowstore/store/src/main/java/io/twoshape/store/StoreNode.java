@@ -451,9 +451,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       }
       if (group.recovering() && group.awaitedMembers().isEmpty() && !replica.isTargetCurrent()) {
         return Optional.of(
-            "shard "
-                + shard.index()
-                + " is recovering, and " + UNCONFIRMED_MAP_REASON);
+            "shard " + shard.index() + " is recovering, and " + UNCONFIRMED_MAP_REASON);
       }
       if (group.recovering() || group.leaderId() == NodeInfo.NO_NODE) {
         return Optional.of(

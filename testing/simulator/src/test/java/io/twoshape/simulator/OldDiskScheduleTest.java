@@ -3,14 +3,13 @@ package io.twoshape.simulator;
 import static io.twoshape.simulator.ScriptedCluster.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.store.control.ControlMessage;
-import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Result;
+import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.Group;
@@ -19,6 +18,7 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.store.StoreNode;
+import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.state.Timelines;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -181,7 +181,9 @@ class OldDiskScheduleTest {
     assertSiteADoesNotServe();
   }
 
-  /** Its checkpoints still name it the standby, which may elect leaders without a control leader. */
+  /**
+   * Its checkpoints still name it the standby, which may elect leaders without a control leader.
+   */
   @Test
   void primaryThatRebootsJustAfterACutoverServesOnlyWithAControlLeader() {
     advanceTo(Phase.READ_FLIP);

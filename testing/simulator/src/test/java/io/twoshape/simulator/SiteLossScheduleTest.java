@@ -171,7 +171,9 @@ class SiteLossScheduleTest extends ScriptedCluster {
   void restartedPrimaryWithoutControlServesOnceItHearsTheStandby() {
     advanceTo(Phase.SITE_CUTOVER);
     writeRow(createPut(KEY, "status", "booked"));
-    restartOnlyStoresOf(Site.B);
+    // After a reboot, the shards would need a control leader or the operator.
+    cluster.getNodes().forEach(node -> node.getProcess().crash());
+    getStoreNodes(Site.B).forEach(node -> cluster.restartNode(node, false));
     CompletableFuture<Result> write = startWrite(client, createPut(KEY, "status", "delivered"));
     runMillis(2000);
     assertThat(write).isNotDone();
