@@ -69,6 +69,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 ### PostgreSQL: table changes and the driver
 
+- [An attempt to split inside the client's transaction (failed)](postgres-atomic-split.md)
 - [The audit of PostgreSQL's main job for 0.5.0](postgres-audit-0.5.0.md)
 - [Contract in place, and a separate cleanup](postgres-contract-in-place.md)
 - [Defaults and properties of new columns](postgres-derived-defaults.md)
@@ -109,6 +110,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [The audit of the row store for 0.5.0](row-store-audit-0.5.0.md)
 - [What broke on separate machines](scale.md)
 - [The simulator, and what it found](simulator-findings.md)
+- [Two tests failed on two cores](tests-on-two-cores.md)
 - [Fixing the causes of the pauses on 1,000 machines](thousand-machines-fixes.md)
 - [The row store on 1,000 machines](thousand-machines.md)
 
@@ -194,6 +196,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Runs that are split by key range](range-split-runs.md)
 - [The record layout](record-layout.md)
 - [One retained log for followers and the standby](retained-log.md)
+- [Row store issues that stay open in 0.5.0](row-store-open-issues.md)
 - [One write-ahead log per node](shared-log.md)
 - [Replacing RocksDB](storage-engine.md)
 - [The cost of writing rows to RocksDB](storage-write-path.md)
@@ -224,7 +227,10 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 - [Clients got errors after RESUME](pgbouncer-interrupted-login.md)
 - [Only one of several PgBouncer processes was switched](pgbouncer-processes.md)
+- [Under socket activation, only one PgBouncer process was switched](pgbouncer-socket-activation.md)
+- [The router kept PgBouncer from stopping](pgbouncer-waits-for-router.md)
 - [A cutover failed after its decision](postgres-both-sites-closed.md)
+- [After an upgrade, a cutover could precede the driver's new tables](postgres-cutover-before-upgraded-streams.md)
 - [A fault inside a cutover can leave both sites closed (open)](postgres-cutover-outage.md)
 - [A cutover reverted DDL](postgres-cutover-reverts-ddl.md)
 - [DDL just before a seal passed the catalog gate](postgres-ddl-before-seal.md)
@@ -235,10 +241,14 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A leader that froze inside a seal paused writes for over 2 s](postgres-frozen-leader-pause.md)
 - [A new CONNECT grant opened the standby](postgres-grant-opens-standby.md)
 - [A lagging replica aborted each seal, with every gate open](postgres-lagging-replica-aborts-seals.md)
+- [No gate noticed a router of 0.4.0](postgres-outdated-router.md)
 - [The router left a pool paused](postgres-router-leaves-pool-paused.md)
 - [The router did not pause after a restart of PgBouncer](postgres-router-misses-pause.md)
+- [A router that could not log in at one site kept its pool paused](postgres-router-without-a-login.md)
+- [Two routers lost an update of their pool file](postgres-routers-lose-pool-file-update.md)
 - [A cutover stopped the reverse stream for 5 s](postgres-seal-ends-new-worker.md)
 - [A seal reported an error for commits that had applied](postgres-seal-interrupts-commit.md)
+- [A seal that waited for a lock delayed its own abort](postgres-seal-waits-for-a-lock.md)
 - [SET CONSTRAINTS blocked every seal, or failed in a read-only transaction](postgres-set-constraints-blocks-seal.md)
 - [The standby answered reads during its copy](postgres-standby-open-during-copy.md)
 - [A write at the standby reached the primary just after a seal](postgres-standby-write-after-seal.md)
@@ -247,6 +257,8 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 
 - [An abandoned copy blocked detach](postgres-abandoned-copy-blocks-detach.md)
 - [A copy of the files from before a cutover accepted writes](postgres-file-copy-accepts-writes.md)
+- [One frozen host of a URL stopped the stream for minutes](postgres-frozen-host-holds-logins.md)
+- [A leader that freezes at a rollback's decision lengthens the pause](postgres-frozen-leader-at-rollback.md)
 - [A frozen control leader's connections stopped its successor](postgres-frozen-leader-holds-connections.md)
 - [A frozen standby delayed detach by two minutes](postgres-frozen-standby-delays-detach.md)
 - [A control leader's crash stranded the copy](postgres-leader-crash-strands-copy.md)
@@ -256,7 +268,9 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Refinement undid a write that cleared a field](postgres-refinement-restores-cleared-field.md)
 - [pg_restore duplicated the control row](postgres-restore-duplicates-state.md)
 - [A restored control node of a PostgreSQL cluster had no way forward](postgres-restored-control-node.md)
+- [A former primary that is restored from a dump has no fence (open)](postgres-restored-dump-has-no-fence.md)
 - [A cutover opened a standby that had been restored from a snapshot](postgres-restored-standby.md)
+- [A cleanup or discard inside `pg_restore` was recorded without effect](postgres-step-inside-pg-restore.md)
 - [A failover to the target's synchronous replica lost commits](postgres-target-failover-loses-commits.md)
 
 ### PostgreSQL: background work and measurements
@@ -286,10 +300,12 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A write that spanned a rename changed its meaning at the standby](postgres-ddl-spanning-writer.md)
 - [A cutover lost the values that DDL had written](postgres-ddl-values-lost.md)
 - [DDL during a copy stopped the move of a table with a NOT VALID constraint](postgres-deferred-constraint-stops-copy.md)
+- [Detach trusted a primary that was restored from before the copy](postgres-detach-trusts-early-backup.md)
 - [A table that was dropped before its copy stopped the move](postgres-drop-during-copy.md)
 - [A cutover lost rows whose replication origin had been dropped](postgres-dropped-origin-loses-rows.md)
 - [A renamed enum label left different values at the sites](postgres-enum-rename-diverges.md)
 - [Inserts of equal rows held the verification](postgres-equal-rows-hold-verification.md)
+- [An event trigger wrote the subscription's password to the log](postgres-event-trigger-logs-password.md)
 - [An expired row of the migrating table is not converted](postgres-expired-row-fails-conversion.md)
 - [A move changed an extension's version and owner](postgres-extension-version.md)
 - [The catalog gate reported a difference between equal schemas](postgres-false-catalog-difference.md)
@@ -301,6 +317,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Starting a move failed the application's updates](postgres-generated-replica-identity.md)
 - [A cutover changed the value of a generated column](postgres-generated-value-differs.md)
 - [An index made the standby skip plain updates and deletes](postgres-index-hides-rows-from-stream.md)
+- [A background job could wait at a detached standby](postgres-job-outlives-a-detach.md)
 - [The standby deleted another row than the client had](postgres-keyless-delete-hits-other-row.md)
 - [Commit markers accumulated although a control leader ran](postgres-markers-accumulate.md)
 - [A slot's mirror had other changes than the slot](postgres-mirror-differs-from-slot.md)
@@ -316,9 +333,12 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A row that changed partitions lost its new-shape values](postgres-partition-move.md)
 - [The subscription's password reached logs and statistics](postgres-password-in-logs.md)
 - [A new password stopped the stream](postgres-password-rotation.md)
+- [A promotion's preview promised commits that were lost](postgres-preview-reads-own-heartbeat.md)
 - [The remedy for a differing table did not work for the plan's own](postgres-recopy-of-plan-table.md)
 - [A slot that was dropped and created again hid a lost commit](postgres-recreated-slot.md)
 - [A gate's remedy opened a copy that had already diverged](postgres-remedy-keeps-diverged-copy.md)
+- [A job's rename during `twoshape ddl` stopped the stream for good](postgres-rename-beside-ddl.md)
+- [A plan that renamed a generated column could not contract](postgres-renamed-generated-column.md)
 - [Conversion skipped deferrable constraints and references to the table](postgres-replica-role-skips-constraints.md)
 - [Writes under a replication origin never reached the target](postgres-replication-origin-writes.md)
 - [A database with over 50 relations could not move back after contract](postgres-reserved-names-block-move-back.md)
@@ -331,6 +351,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A write at the standby overwrote rows of the primary](postgres-standby-write-reaches-primary.md)
 - [A subscription stores the other site's password (open)](postgres-stored-password.md)
 - [A straggler's edited copy of a row lost its edit](postgres-straggler-copy-without-triggers.md)
+- [Status had no working remedy for two causes of a stopped stream](postgres-stream-remedies.md)
 - [One statement stopped the stream, and status named no problem](postgres-stream-stops-silently.md)
 - [A synchronous replica caps the stream below the write rate](postgres-synchronous-replica-caps-stream.md)
 - [A test's outdated replica sometimes took the standby's slot](postgres-test-replica-takes-slot.md)
@@ -364,6 +385,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Contract passed its gates, and every insert then failed](postgres-contract-breaks-schema-users.md)
 - [Contract never took effect with thousands of tables](postgres-contract-lock-table.md)
 - [A table that 0.2.0 contracted lacked the required field triggers](postgres-contracted-by-0.2.0.md)
+- [The gate counted dead link connections](postgres-dead-link-connections.md)
 - [A default and its sequence could not be dropped together](postgres-default-dependencies.md)
 - [A default of now() was shifted with `access: table`](postgres-default-in-session-zone.md)
 - [A default on an added column overwrote old-shape inserts](postgres-default-on-added-column.md)
@@ -376,9 +398,12 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A derived foreign key deleted a row of the old version](postgres-derived-key-deletes-failed-row.md)
 - [A derived check depended on the session's time zone](postgres-derived-object-meaning.md)
 - [An update of only an added column was acknowledged and dropped](postgres-direct-update-acknowledged.md)
+- [A trial of contract that the plan rules out waited until its timeout](postgres-disable-waits-at-a-gate.md)
+- [Contract did not wait for a disconnected replica's old snapshot](postgres-disconnected-replica-reads-null.md)
 - [A move left a domain's check NOT VALID](postgres-domain-check-not-valid.md)
 - [A setting of the driver's role hid different time zones](postgres-driver-setting-hides-default.md)
 - [A dropped column did not get the plan's default](postgres-dropped-column-default.md)
+- [A plan that dropped an identity column failed every new insert](postgres-dropped-identity-default.md)
 - [A check failed on an object that was dropped while it ran](postgres-dropped-object-in-check.md)
 - [After DROP DEFAULT on the view, a new-shape insert lost its values](postgres-dropped-view-default.md)
 - [After DROP COLUMN ... CASCADE, new-version reads got the old shape](postgres-dropped-view-reads.md)
@@ -389,6 +414,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [The example plan joined every address in US order](postgres-example-join-order.md)
 - [The shipped address plan was refused](postgres-example-plan-refused.md)
 - [The export of a lost site failed on one value, and changed others](postgres-export-changes-values.md)
+- [Three lines of output were false on PostgreSQL](postgres-false-status-lines.md)
 - [Foreign key checks kept contract waiting](postgres-foreign-key-usage.md)
 - [A stated remedy failed every write](postgres-foreign-state-remedy.md)
 - [A seal began although a table awaited its comparison](postgres-gates-read-two-inspections.md)
@@ -400,14 +426,19 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A move lost the comment on a partition's constraint](postgres-inherited-constraint-loses-comment.md)
 - [A start was refused while a repair committed](postgres-installation-not-found.md)
 - [CREATE INDEX CONCURRENTLY lost updates of a table without a key](postgres-invalid-index-skips-updates.md)
+- [JDBC's first connection failed after a rollback](postgres-jdbc-skips-open-site.md)
 - [A row whose key held the jsonb value null was never refined](postgres-json-null-key.md)
 - [Renaming a key column failed writes, and emptied the queue](postgres-key-rename.md)
 - [A key update hid a lossy row from contract](postgres-key-update-hides-loss.md)
 - [A key update skipped refinement](postgres-key-update-skips-refinement.md)
+- [Refinement could not name some rows](postgres-key-without-json-form.md)
 - [A PostgreSQL cluster's control leader lost its term without a fault](postgres-leader-loses-term.md)
+- [Locks that block clients had no common bound](postgres-lock-deadlines.md)
 - [The table-lock gate missed index builds and prepared transactions](postgres-lock-gate-holders.md)
 - [Overlapping transactions starved a rollback](postgres-lock-starvation.md)
+- [A logical WAL sender counted as a physical replica](postgres-logical-sender-taken-for-replica.md)
 - [The gate `lossless` stayed closed for 270 s](postgres-loss-scan-never-ends.md)
+- [One action of a `MERGE` hid the field that another omitted](postgres-merge-hides-omitted-field.md)
 - [PostgreSQL 18 counts the table's and the view's reads in one entry](postgres-merged-statement-statistics.md)
 - [A removed column's name bound to another table's column](postgres-name-binds-to-outer-column.md)
 - [A natural join of two migrating tables returned no rows](postgres-natural-join.md)
@@ -424,10 +455,13 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A partial save passed its guard after a write through the view](postgres-partial-save-after-view-write.md)
 - [A partial save passed its guard if the query text hid the column](postgres-partial-save-query-text.md)
 - [After a second start, an update replaced an independent value](postgres-partial-transform-restart.md)
+- [A partition that was renamed twice stopped the stream](postgres-partition-renamed-twice.md)
 - [shape-quiet missed writes to partitions](postgres-partition-usage.md)
 - [A pending contract refused a foreign key's action](postgres-pending-contract-refuses-key-action.md)
 - [A phase change committed, and then stayed pending](postgres-pending-phase-change.md)
 - [The plan check advised granting a superuser's role](postgres-plan-check-advises-superuser-grant.md)
+- [The router wrote a pool file that PgBouncer could not read](postgres-pool-file-unreadable.md)
+- [A pool stayed full of connections to the closed site](postgres-pool-keeps-dead-connections.md)
 - [The router kept a pool at another cluster's database](postgres-pool-of-another-cluster.md)
 - [The driver's settings stayed on a pooled connection](postgres-pooled-url.md)
 - [A dropped column's bytes outlive the purge on PostgreSQL](postgres-purged-bytes.md)
@@ -439,13 +473,16 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [Recurring reconnects held a rollback](postgres-reconnects-starve-rollback.md)
 - [After ENABLE TRIGGER, address changes missed the new shape](postgres-reenabled-trigger.md)
 - [Refinement stored a field that violated a foreign key](postgres-refinement-skips-foreign-key.md)
+- [Five connection forms that work in `psql` were refused](postgres-refused-connection-forms.md)
 - [A refused signal failed a confirmation, a promotion or a seal](postgres-refused-signal.md)
+- [A promotion lost every row of a partition that was being copied again](postgres-renamed-partition-copied-again.md)
 - [The standby dropped the rows of a renamed partition](postgres-renamed-partition-dropped.md)
 - [A repair of the view erased the evidence of disabled triggers](postgres-repair-hides-disabled-triggers.md)
 - [One table's failed repair stopped another's refinement](postgres-repair-isolation.md)
 - [Renaming a replaced column fails every write (open)](postgres-replaced-column-renamed.md)
 - [A replaced function kept `shape-quiet` closed](postgres-replaced-function-holds-gate.md)
 - [A replaced trigger saw a changed default instead of the inserted value](postgres-replaced-trigger-changed-default.md)
+- [After a replayed contract, no command listed the failed rows](postgres-replay-lists-no-failed-rows.md)
 - [A replica's snapshot from before the conversion read null](postgres-replica-snapshot-reads-null.md)
 - [Reads failed on a replica with pg_temp first in the search_path](postgres-replica-temporary-schema.md)
 - [Reserved names turned function calls into casts](postgres-reserved-name-casts.md)
@@ -462,6 +499,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A trigger's row variable held other columns' values](postgres-row-variables.md)
 - [migrate rows failed on two collations](postgres-rows-with-two-collations.md)
 - [Attached and subscribed rows were never translated](postgres-rows-without-trigger.md)
+- [A save after contract undid the split](postgres-save-after-contract.md)
 - [A replaced trigger made the new version's save fail](postgres-save-beside-replaced-trigger.md)
 - [A save that crossed refinement undid the split, or mixed two addresses](postgres-save-crosses-refinement.md)
 - [A new role silently used the old shape](postgres-schema-usage.md)
@@ -474,6 +512,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A function with an SQL-standard body gave rows in the wrong shape](postgres-sql-body-function.md)
 - [An insert from a staging table stored null in an added column](postgres-staged-insert.md)
 - [The triggers missed the statement that fired them](postgres-statement-hidden-by-call-stack.md)
+- [Irreversible epochs committed although their DDL could not run](postgres-step-trial.md)
 - [Contract deleted values from a column of the row type](postgres-stored-row-type.md)
 - [Stored transaction ids went back at a cutover](postgres-stored-transaction-ids.md)
 - [A straggler's insert lost a renamed column's value](postgres-straggler-lost-renamed-column.md)
@@ -482,15 +521,19 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [After contract, a straggler wrote to a partition](postgres-straggler-partition.md)
 - [A straggler's `SELECT *` returned null](postgres-straggler-read-null.md)
 - [A straggler's subquery deleted another table's rows](postgres-straggler-subquery-deleted-rows.md)
+- [A subscription reached its own server, and status named no problem](postgres-subscriber-reaches-itself.md)
 - [A superuser's partition kept a rollback pending, with no remedy](postgres-superuser-partition-blocks-phase.md)
 - [A rollback waited for a comparison that never came](postgres-superuser-partition-hides-remedy.md)
 - [A cutover lost a partition that was in the driver's schema](postgres-table-in-driver-schema.md)
 - [A table that was rebuilt under its name separated the shapes](postgres-table-replaced.md)
 - [VACUUM FULL gave rows another row's address](postgres-table-rewrite.md)
 - [Refinement stopped after the cutover](postgres-target-lacks-parameter-grant.md)
+- [A cutover moved the voters to control nodes that could not log in](postgres-target-nodes-cannot-log-in.md)
 - [A trigger that no inspection saw changed a verified row](postgres-transient-trigger.md)
 - [Small differences from the documented translation](postgres-translation-differences.md)
+- [The trial of contract no longer revealed a reader](postgres-trial-reveals-readers.md)
 - [Contract changed the unit that a history trigger stored](postgres-trigger-reused-name.md)
+- [TRUNCATE of a partitioned table deadlocked with the driver's inspections](postgres-truncate-deadlock.md)
 - [An old version could truncate a partition that 0.2.0 contracted](postgres-truncate-of-retired-partition.md)
 - [A collation, a default, a setting and a later trigger were ignored](postgres-unchecked-settings.md)
 - [`shape-quiet` missed the old version's writes](postgres-uncounted-table-writes.md)
@@ -619,6 +662,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [The client failed on Spring Boot 3.5](netty-of-spring-boot.md)
 - [A command succeeded with its epoch still pending](pending-epoch-result.md)
 - [A node got a whole snapshot from a leader that was built during its outage](rebuilt-leader-sends-snapshot.md)
+- [A recovered node never got its shards back](recovered-node-leads-nothing.md)
 - [The control log's recovery accepted a log that lacked epochs](recovery-accepted-missing-epochs.md)
 - [The control log's recovery ignored a database of 0.2.0](recovery-ignored-postgres-of-0.2.0.md)
 - [The control log's recovery dropped a handover that the shards held](recovery-ignores-silent-shards.md)
@@ -626,6 +670,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A recreated standby waited for all its voters](recreated-standby-needs-all-voters.md)
 - [After a host's outage, two replicas of a shard stayed on one host](replicas-share-a-host.md)
 - [A fault of only the replication connection stopped a stream](replication-connection-fault.md)
+- [A restarted process still stopped its group beside a dead replica](restart-beside-a-dead-replica.md)
 - [The standby's control nodes kept a log that a restore had discarded](restored-control-log.md)
 - [A restored control log held an outdated membership](restored-control-membership.md)
 - [Restored control nodes did not hear later shard leaders](restored-control-unknown-leaders.md)
@@ -664,6 +709,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A large default made one backfill step produce hundreds of megabytes](rewrite-step-output.md)
 - [One scan stopped two of a shard's three nodes](scan-page-bytes.md)
 - [A slow scan page timed out](scan-page-time.md)
+- [Silence confirmed old disks](silence-confirmed-old-disks.md)
 - [A snapshot during a backfill put a replica on disk three times](snapshot-during-backfill.md)
 - [A node that had been paused refused snapshots for 5 s](stale-inbound-snapshot.md)
 - [A rate cap filled disks that the gate had approved](throttle-fills-disks.md)
@@ -677,6 +723,7 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [After a bundle was copied again, no command could stop its nodes](bundle-hides-running-nodes.md)
 - [Cleanup dropped the split's check](cleanup-dropped-the-splits-check.md)
 - [Cleanup took another table than its prompt had named](cleanup-took-an-unconfirmed-table.md)
+- [Two concurrent starts left nodes that no command could stop](concurrent-cluster-start.md)
 - [Concurrent additions of a node all succeeded](concurrent-node-add.md)
 - [The status called a congested link broken](congested-link-reported-broken.md)
 - [A damaged file stopped a running node until someone started it](damage-stops-running-node.md)
@@ -688,9 +735,11 @@ An entry describes the system as it was at the time. [The manual](../docs/README
 - [A hot shard's writes stopped yielding to its neighbors](hot-shard-delays-neighbors.md)
 - [An invalid port stopped every control leader](invalid-node-address.md)
 - [A keyed DELETE applied twice across the upgrade](keyed-delete-across-upgrade.md)
+- [The export of a lost site took an unknown timeline for a shared one](lost-site-export-unknown-timeline.md)
 - [A node was unreachable although most relays worked](nearest-relays-cut-off.md)
 - [Every node had the operator's privileges](node-privileges.md)
 - [Seven defects in widen_integer and in moved slots](outdated-copies-and-consumers.md)
+- [One program's reader stole another's output](program-reader-steals-output.md)
 - [An overloaded leader dropped all relayed requests](relay-under-overload.md)
 - [A client without a direct route resumed 1 s after a partition](relay-wait-after-heal.md)
 - [Broken links kept the control-quorum gate closed](relayed-connection-probe.md)

@@ -2,10 +2,12 @@ package io.twoshape.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.twoshape.cli.Installation;
 import io.twoshape.cli.support.AcknowledgedRows;
+import io.twoshape.cli.support.CommandRun;
 import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.NodeInfo;
@@ -198,6 +200,7 @@ class NodeFailureIT {
             .filter(node -> node.site() == Site.A)
             .map(NodeEntry::id)
             .toList();
+    List<Long> terms = readShardTerms(Site.A);
     // Without a control quorum at site a, the voters stay at site b after the rollback.
     survivorIds.subList(0, 2).forEach(cluster.nodes()::killNode);
     cluster.runCommand(0, "migrate rollback --allow-saturated");
@@ -224,9 +227,27 @@ class NodeFailureIT {
     cluster.runCommand(0, recover + " --yes");
 
     assertThat(cluster.runCommand(1, recover).errors()).contains("needs no recovery");
-    // Any election since the loss of site b makes a plain detach refuse.
-    cluster.runCommand(0, "migrate detach --accept-loss --yes");
+    CommandRun detach =
+        CommandRun.runTwoshape(cluster.getDirectory().getPath(), "migrate detach --yes");
+    if (detach.exitStatus() != 0) {
+      // Only a leader that was elected too late to reach site b justifies a refusal.
+      assertThat(detach.errors()).contains("--accept-loss");
+      assertThat(readShardTerms(Site.A)).as(detach.errors()).isNotEqualTo(terms);
+      cluster.runCommand(0, "migrate detach --accept-loss --yes");
+    }
     cluster.runCommand(0, "migrate rollback --to baseline --force");
+  }
+
+  private List<Long> readShardTerms(Site site) {
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster.getStatus().shards().stream()
+                    .filter(shard -> shard.site() == site && shard.status() != null)
+                    .map(shard -> shard.status().term())
+                    .toList(),
+            terms -> terms.size() == TestCluster.SHARD_COUNT);
   }
 
   @Test
