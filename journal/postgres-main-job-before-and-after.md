@@ -48,6 +48,9 @@ One run of each. The old build's deadline came during the copy. The new one migr
 Before, ten application sessions waited for `WALWrite` on average. With the vacuum the disk is no longer saturated, and conversion takes no longer.
 A third of the cores are idle because the pacer allows the driver 4.5 busy sessions for four shards. Why one shard converted 56 s after the median was not traced.
 
+A later run at 4448f2e5, after the fixes of routers, locks and triggers, also completed with no violation and no failed request. It took 320 s at 3.0% steal time, and its worst and median pauses were 1,025 and 718 ms.
+One run on a busier host cannot show whether those fixes cost time.
+
 ## Under stalls
 
 `postgres-64-shards-stalls` ran once, with a deadline of 9 minutes. Its 26 processes were stopped for 15.2% of the time, and the host withheld another 5.9%.
